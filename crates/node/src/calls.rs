@@ -115,7 +115,7 @@ impl Node {
                 Response::NotLeader { leader: self.leader_of(group), epoch: self.io.map.epoch }
             }
             request => {
-                let queued = Queued { arrived, group, work: Work::Call(from, request, layout), bytes, rows };
+                let queued = Queued { bytes, rows, ..Queued::new(arrived, group, Work::Call(from, request, layout)) };
                 return self.give_or_pass_on(group, u8::from(relay), queued);
             }
         };

@@ -14,8 +14,6 @@ pub enum Overload {
     LongQueue,
     /// The leader has been behind for so long that it keeps only a short queue.
     LastingQueue,
-    /// A first lock has waited at the leader for too long to begin its lease.
-    TooLate,
     /// Reads wait for too long at the leader. Transactions do not.
     ReadQueue,
     /// The calls that wait at the leader have filled their memory.
@@ -49,7 +47,6 @@ impl Overload {
             Overload::Limit => ("limit", "a node has reached one of its limits"),
             Overload::LongQueue => ("long_queue", "calls wait for seconds at the leader"),
             Overload::LastingQueue => ("lasting_queue", "the leader keeps getting more than it can serve"),
-            Overload::TooLate => ("too_late", "calls wait at the leader for too long to begin a lease"),
             Overload::ReadQueue => ("read_queue", "reads wait for too long at the leader"),
             Overload::FullQueue => ("full_queue", "the leader has no memory for more waiting calls"),
             Overload::Log => ("log", "the leader's disk is behind with the log"),

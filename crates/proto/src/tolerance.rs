@@ -1,26 +1,28 @@
 //! The one rule of overload: from how long work waits in a queue, the share of new work to refuse.
 //!
-//! Invariant: nothing is refused while work waits for less than [`STANDING`]. Nor is it for a queue that drains or only
-//! stands, until that takes [`BURST`].
+//! Invariant: nothing is refused while work waits for less than [`STANDING`]. Nor is it until that takes [`BURST`], unless the
+//! queue has grown for [`RESERVE`].
 //!
 //! The share follows from the queue as it is now, so it cannot latch: none up to the wait that is tolerated, and all at
-//! [`SPAN`] more. A refusal is worse than a slow answer, so the backlog of an election or of a sale's opening waits.
+//! [`SPAN`] more. A refusal is worse than a slow answer, so the backlog of an election, a stall or a sale's opening waits.
 //! Only overload lowers what is tolerated: a queue that has grown for seconds, or one that refusals keep from growing.
 //! The more is refused anyway, the less a long queue gains, and the sooner it is cut. Time without a queue shows that there is
 //! capacity to spare, and wins the tolerance back.
 
 const MS: u64 = 1_000;
 
-/// The wait that is tolerated at first, and the one that is tolerated for good.
-pub const BURST: u64 = 2_000 * MS;
+/// The wait that is tolerated at first. After a stall of two seconds, new work waits for another behind the commits.
+pub const BURST: u64 = 3_000 * MS;
+/// The one that is tolerated for good.
 const STANDING: u64 = 100 * MS;
 const SPAN: u64 = 100 * MS;
-/// What is tolerated sinks by this much in each microsecond of growth, and rises as fast.
-const PACE: f64 = 0.5;
-/// While all is refused it sinks about this fast.
-const CUT: f64 = 4.0;
-/// Growth uses this up first, which takes two seconds.
-const RESERVE: u64 = 1_000 * MS;
+/// A queue may grow for this long, in which a node that has got too many shards hands some on.
+const RESERVE: u64 = 4_000 * MS;
+/// What is tolerated then sinks by a factor of e in so much growth.
+const SINK: u64 = 1_000 * MS;
+/// While all is refused it sinks this much faster than time passes.
+const CUT: f64 = 3.0;
+const RISE: f64 = 0.5;
 /// It rises whenever the wait is shorter than this, and otherwise only once nothing has been refused for a while.
 const SHORT: u64 = 25 * MS;
 const CALM: u64 = 1_000 * MS;
@@ -29,72 +31,95 @@ const RECENT: u64 = 30 * MS;
 /// A round that took longer was held up, by a pause or by one large request, which says nothing about the load.
 const ROUND: u64 = 10 * MS;
 
-/// Times are in microseconds.
-pub struct Tolerance {
+/// The share to refuse at this `wait`, from 0 to 1.
+pub fn share_beyond(tolerated: u64, wait: u64) -> f64 {
+    wait.saturating_sub(tolerated).min(SPAN) as f64 / SPAN as f64
+}
+
+/// A moving average.
+#[derive(Default)]
+pub struct RecentWait {
     wait: u64,
-    /// With what is left of the reserve.
-    tolerated: f64,
-    /// The longest wait since it was last half as long. Each new one is growth.
-    peak: u64,
-    grows_until: u64,
-    rises_from: u64,
     observed_at: u64,
 }
 
-impl Default for Tolerance {
-    fn default() -> Tolerance {
-        let (wait, peak, grows_until, rises_from, observed_at) = Default::default();
-        Tolerance { wait, tolerated: (BURST + RESERVE) as f64, peak, grows_until, rises_from, observed_at }
-    }
-}
-
-impl Tolerance {
-    /// How long work has lately waited.
-    pub fn wait(&self) -> u64 {
+impl RecentWait {
+    pub fn get(&self) -> u64 {
         self.wait
     }
 
-    /// The work at the head of the queue has waited this long.
-    pub fn observe(&mut self, now: u64, wait: u64) {
+    /// Returns the time since the last sample.
+    pub fn observe(&mut self, now: u64, wait: u64) -> u64 {
         let elapsed = now - std::mem::replace(&mut self.observed_at, now);
-        if self.share() == 1.0 {
-            // That may have emptied the queue, which must not grow as long again.
-            self.tolerated = self.tolerated.min(wait as f64);
-        }
         let weight = elapsed.min(if wait > self.wait { ROUND } else { RECENT });
         self.wait = (self.wait * (RECENT - weight) + wait.min(BURST + BURST / 3) * weight) / RECENT;
         if wait == 0 && elapsed >= ROUND / 2 {
             // Its owner has had time to rest.
             self.wait = 0;
         }
-        if self.wait <= STANDING {
+        elapsed
+    }
+}
+
+/// Times are in microseconds.
+pub struct Tolerance {
+    wait: RecentWait,
+    tolerated: u64,
+    /// What is left of the [`RESERVE`].
+    reserve: u64,
+    /// The longest wait since it was last half as long. Each new one is growth.
+    peak: u64,
+    grows_until: u64,
+    rises_from: u64,
+}
+
+impl Default for Tolerance {
+    fn default() -> Tolerance {
+        let (wait, peak, grows_until, rises_from) = Default::default();
+        Tolerance { wait, tolerated: BURST, reserve: RESERVE, peak, grows_until, rises_from }
+    }
+}
+
+impl Tolerance {
+    /// How long work has lately waited.
+    pub fn wait(&self) -> u64 {
+        self.wait.get()
+    }
+
+    /// Work now waits this long.
+    pub fn observe(&mut self, now: u64, wait: u64) {
+        let (elapsed, wait) = (self.wait.observe(now, wait), self.wait());
+        if wait <= STANDING {
             (self.peak, self.grows_until) = (0, 0);
-        } else if self.wait > self.peak {
-            (self.peak, self.grows_until) = (self.wait, now + STANDING);
+        } else if wait > self.peak {
+            (self.peak, self.grows_until) = (wait, now + STANDING);
         }
-        self.peak = self.peak.min(2 * self.wait);
-        let (share, busy) = (self.share(), elapsed.min(STANDING) as f64);
-        let tolerated = if share > 0.0 {
-            self.rises_from = self.rises_from.max(now + CALM);
-            self.tolerated.min(BURST as f64) - busy * share * (0.5 + CUT * share * share)
+        self.peak = self.peak.min(2 * wait);
+        let (share, busy) = (self.share(), elapsed.min(STANDING));
+        let change = if share > 0.0 {
+            (self.reserve, self.rises_from) = (0, self.rises_from.max(now + CALM));
+            -(busy as f64) * share * (1.0 + CUT * share * share)
         } else if now < self.grows_until {
-            self.tolerated - busy * PACE
-        } else if self.wait < SHORT {
-            self.tolerated + elapsed as f64 * PACE
+            self.reserve = self.reserve.saturating_sub(busy);
+            if self.reserve == 0 { -((busy * self.tolerated / SINK) as f64) } else { 0.0 }
         } else {
-            self.tolerated + elapsed.min(now.saturating_sub(self.rises_from)) as f64 * PACE
+            let calm = if wait < SHORT { elapsed } else { elapsed.min(now.saturating_sub(self.rises_from)) };
+            if self.tolerated + calm >= BURST {
+                self.reserve = RESERVE.min(self.reserve + calm);
+            }
+            calm as f64 * RISE
         };
-        self.tolerated = tolerated.clamp(STANDING as f64, (BURST + RESERVE) as f64);
+        self.tolerated = self.tolerated.saturating_add_signed(change as i64).clamp(STANDING, BURST);
     }
 
     /// Another queue on the same way is overloaded, so a backlog in this one would not drain either.
     pub fn exhaust(&mut self, now: u64) {
-        (self.tolerated, self.rises_from) = (STANDING as f64, now + 5 * CALM);
+        (self.tolerated, self.reserve, self.rises_from) = (STANDING, 0, now + 5 * CALM);
     }
 
-    /// A queue on the same way has grown to this `wait`, and now moves here.
+    /// A queue on the same way has grown to this `wait`, and now moves here. Work will wait in both.
     pub fn spend(&mut self, wait: u64) {
-        self.tolerated = self.tolerated.min(BURST.saturating_sub(wait).max(STANDING) as f64);
+        (self.tolerated, self.reserve) = (self.tolerated.min(BURST.saturating_sub(2 * wait).max(STANDING)), 0);
     }
 
     /// Its queue is served after the `other`'s, so an overload of that one is its own too.
@@ -104,25 +129,21 @@ impl Tolerance {
 
     /// Whether much has been refused for a while.
     pub fn is_overloaded(&self) -> bool {
-        self.share() > 0.5 && self.limit() < BURST * 7 / 8
+        self.share() > 0.5 && self.is_cut()
     }
 
     /// Whether overload has lowered what is tolerated.
     pub fn is_cut(&self) -> bool {
-        self.limit() < BURST * 3 / 4
+        self.tolerated < BURST * 3 / 4
     }
 
     pub fn refuses_all_at(&self, wait: u64) -> bool {
-        wait >= self.limit() + SPAN
-    }
-
-    fn limit(&self) -> u64 {
-        BURST.min(self.tolerated as u64)
+        wait >= self.tolerated + SPAN
     }
 
     /// From 0 to 1.
     pub fn share(&self) -> f64 {
-        self.wait.saturating_sub(self.limit()).min(SPAN) as f64 / SPAN as f64
+        share_beyond(self.tolerated, self.wait())
     }
 }
 
@@ -131,7 +152,7 @@ mod tests {
     use super::*;
     use std::collections::VecDeque;
 
-    /// A reactor with rounds of 1 ms, which refuses at the head of its queue.
+    /// A reactor with rounds of 1 ms, which refuses work as it comes, and drops what has waited for longer than is ever tolerated.
     #[derive(Default)]
     struct Rig {
         tolerance: Tolerance,
@@ -153,18 +174,22 @@ mod tests {
         fn offer(&mut self, load: f64, ms: u64) -> Figures {
             let mut figures = Figures::default();
             for _ in 0..ms {
-                self.queue.push_back((self.now, load));
-                let wait = self.now - self.queue[0].0;
-                let (admitted, mut time) = (1.0 - self.tolerance.share(), 1.0);
+                let admitted = load * (1.0 - self.tolerance.share());
+                self.queue.push_back((self.now, admitted));
+                figures.refused += (load - admitted) / 1e3;
+                while let Some((_, work)) = self.queue.pop_front_if(|(since, _)| self.now > *since + BURST) {
+                    figures.refused += work / 1e3;
+                }
+                let (wait, mut time) = (self.now - self.queue[0].0, 1.0f64);
                 while let Some((_, work)) = self.queue.front_mut().filter(|_| time > 1e-9) {
-                    let taken = work.min(time / admitted);
-                    (*work, time) = (*work - taken, time - taken * admitted);
-                    figures.served += taken * admitted / 1e3;
-                    figures.refused += taken * (1.0 - admitted) / 1e3;
+                    let taken = work.min(time);
+                    (*work, time) = (*work - taken, time - taken);
+                    figures.served += taken / 1e3;
                     self.queue.pop_front_if(|(_, work)| *work <= 0.0);
                 }
                 self.now += MS;
-                self.tolerance.observe(self.now, wait);
+                let pile: f64 = self.queue.iter().map(|(_, work)| work).sum();
+                self.tolerance.observe(self.now, pile as u64 * MS);
                 figures.longest_wait = figures.longest_wait.max(wait);
             }
             figures
@@ -195,7 +220,7 @@ mod tests {
     fn a_load_that_was_carried_before_an_overload_is_carried_after_it() {
         let mut rig = Rig::default();
         assert!(!rig.refuses(90 * MS, 10_000), "busy, but keeping up");
-        assert!(rig.refuses(3_000 * MS, 5_000));
+        assert!(rig.refuses(BURST + 1_000 * MS, 5_000));
         rig.refuses(90 * MS, 200);
         assert!(!rig.refuses(90 * MS, 10_000));
 

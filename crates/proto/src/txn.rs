@@ -70,7 +70,7 @@ pub enum AbortReason {
 pub struct Open {
     /// The last reading heard from the primary when this identity was chosen. It is the identity's
     /// birth, so every request that opens it carries the same one. Refused as stale after two
-    /// heartbeat intervals.
+    /// heartbeat intervals, unless heartbeats that list it have come meanwhile.
     pub reading: LeaseTime,
     /// Shown to operators.
     pub name: String,

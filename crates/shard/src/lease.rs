@@ -13,6 +13,7 @@
 //! takes out the [fixed](Lease::is_fixed) ends of the next seconds, and those need no sweep of their own. If they are many,
 //! they lapse together, in the turn of the renewals.
 
+use super::early_renewals::EarlyRenewals;
 use super::outbox::Outbox;
 use super::status::Questions;
 use super::table::effect::Effect;
@@ -57,6 +58,7 @@ const OTHER_ERA_MS: u64 = 1 << 31;
 
 #[derive(Default)]
 pub struct Leases {
+    pub early: EarlyRenewals,
     last_tick: LeaseTime,
     grace_until: LeaseTime,
     /// Until then the grace lasts for the leases that ran until `collected`.
@@ -212,6 +214,8 @@ impl Leases {
                 slot.into_iter().for_each(|slot| guests.watch(arrived, &slot.state));
                 if guests.named(txn, from) {
                     continue;
+                } else if slot.is_none() {
+                    self.early.note(txn, beat.reading, arrived.min(cap));
                 }
             }
             let Some(lease) = table.lease_mut(txn).filter(|lease| arrived <= lease.deadline) else {

@@ -14,6 +14,7 @@
 
 mod actions;
 mod damage;
+mod early_renewals;
 mod errands;
 mod flat_table;
 pub mod frozen;

@@ -199,7 +199,7 @@ fn a_busy_shard_refuses_nobody_although_its_only_follower_is_on_a_full_host() {
     let usual = crowd.run(2_000, 1_000, 5_000);
     assert!(usual.committed > 1_500 && usual.refused == 0, "{usual:?}");
     crowd.steal([0, 80, 0]);
-    let starved = crowd.run(6_000, 1_000, 5_000);
+    let starved = crowd.run(10_000, 1_000, 5_000);
     assert_eq!(crowd.violations(), []);
     assert_eq!(starved.refused, 0, "the shard refuses: {starved:?}");
 }

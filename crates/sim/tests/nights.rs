@@ -21,7 +21,7 @@ fn a_calm_night_changes_no_leader() {
 fn three_nodes_at_three_times_the_rate_refuse_buyers() {
     let night = play(Night { nodes: 3, shards: 3, secs: 6, rate: 90_000, scale: 90, ..Night::calm() });
     assert!(night.refusals.len() > 100, "{night}");
-    assert!(night.causes.keys().all(|cause| cause.name().ends_with("queue") || cause.name() == "too_late"), "{night}");
+    assert!(2 * night.causes[&leasehold_proto::Overload::LastingQueue] > night.refusals.len() as u64, "{night}");
 }
 
 #[test]

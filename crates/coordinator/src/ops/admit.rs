@@ -10,7 +10,7 @@ use leasehold_proto::shed::Priority;
 use leasehold_proto::*;
 
 /// A call that waits for no longer than this is told soon enough that a hot row's queue is too long for it.
-const SHORT_WAIT: Micros = 2 * tolerance::BURST;
+const SHORT_WAIT: Micros = 4_000 * MS;
 
 pub(crate) fn holds_back(op: &mut Op, txn: &mut Transaction, world: &mut World) -> bool {
     let shards = shards_to_enter(op, txn, world);

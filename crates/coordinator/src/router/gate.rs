@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 /// Once the leader has been silent for this long, they wait for an election, and not for room.
 const SILENCE: Micros = 200 * MS;
 /// Even if the leader is silent.
-const LONGEST_WAIT: Micros = 2 * BURST;
+const LONGEST_WAIT: Micros = BURST + 1_000 * MS;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Turn {

@@ -323,11 +323,11 @@ fn calls_past_the_window_wait_here_in_order_and_new_transactions_are_refused_whi
     let mut rig = Rig::with_calls(1);
     rig.window = Some(2 * CALL_BYTES + 100);
     rig.run(1);
-    (1..=5_100).for_each(|bytes| _ = rig.open(get(bytes % 40)));
+    (1..=7_100).for_each(|bytes| _ = rig.open(get(bytes % 40)));
     assert!(rig.router.holds_back(Handle(7), &[SHARD], Micros::MAX));
-    rig.run(2_000);
+    rig.run(3_000);
     assert_eq!(rig.router.next_turn(), None);
-    assert!(rig.sent.len() == 4_001 && rig.router.shed(SHARD) == shed::Shed::NONE);
+    assert!(rig.sent.len() == 6_001 && rig.router.shed(SHARD) == shed::Shed::NONE);
     rig.run(400);
     assert_eq!(rig.router.shed(SHARD), shed::Shed::ALL);
     rig.window = None;

@@ -56,14 +56,6 @@ impl Leader {
     }
 }
 
-/// A lease cannot begin from an old reading. If the line is what has made it old, the coordinator must not just ask again,
-/// or the line would be full of calls that are too late each time.
-fn has_outwaited_its_lease(work: &Work, waited: u64, clock: LeaseTime) -> bool {
-    let Work::Call(_, Request::Lock(Lock { txn, open: Some(open), .. }), _) = work else { return false };
-    let allowed = limits::heartbeat_interval_ms(txn.lease_ms) + limits::longest_round_trip_ms(txn.lease_ms);
-    waited / MS > allowed * 3 / 4 && clock.saturating_sub(open.reading) > allowed * 15 / 16
-}
-
 impl Executor {
     pub fn is_serving(&self) -> bool {
         self.state.is_ok() && self.leader.as_ref().is_some_and(|leader| leader.phase == Phase::Serving)
@@ -221,7 +213,7 @@ impl Executor {
             return Some(Rank::Newcomer);
         }
         let passes = io.inbound.lets_pass(io.now, queued.usual_rank(), &io.admission, io.tuning.calls_in_order);
-        if passes || queued.is_refused(|| self.shed(io, raft)) {
+        if passes || queued.is_refused(self.shed(io, raft)) {
             return None;
         }
         Some(queued.rank(&*state.machine)).filter(|&rank| rank != Rank::Urgent)
@@ -234,37 +226,30 @@ impl Executor {
             unwanted.into_iter().for_each(|queued| self.turn_away(io, raft, queued.work));
             return false;
         }
-        let waited = io.now - queued.arrived;
-        let is_late = has_outwaited_its_lease(&queued.work, waited, self.clock.now(io.now));
-        if is_late && waited > tolerance::BURST / 2 {
-            io.inbound.note_hopeless();
-        }
-        if is_late {
-            self.flow_control.blame(io.now, Overload::TooLate);
-        }
-        let is_refused = is_late || queued.is_refused(|| self.shed(io, raft));
+        let shed =
+            if queued.is_admitted { io.admission.shed_in_line(io.now - queued.arrived) } else { self.shed(io, raft) };
+        let is_refused = queued.is_refused(shed);
         let due = match stage {
             Stage::Unread if !is_refused => io.inbound.park(io.now, queued, io.reservations.page_bytes()),
             _ => Some(queued),
         };
         if let Some(queued) = due {
-            io.inbound.note_served(io.now, &queued);
+            io.inbound.note_served(io.now, &queued, is_refused);
             if let Some(state) = self.state() {
                 state.store.offer(queued.rows);
             }
-            self.take_up(io, raft, queued.work, is_late);
+            self.take_up(io, raft, queued.work, shed);
         }
         !is_refused
     }
 
-    /// Only the shard can tell whether work that `is_late` is new: a waiter repeats its first call for as long as it waits.
-    fn take_up(&mut self, io: &mut Io, raft: &mut Consensus, work: Work, is_late: bool) {
+    /// Only the shard can tell whether work is new: a waiter repeats its first call for as long as it waits.
+    fn take_up(&mut self, io: &mut Io, raft: &mut Consensus, work: Work, shed: Shed) {
         match work {
             Work::Call(from, Request::Heartbeat(beat), _) => self.heartbeat(io, raft, from, beat),
             Work::Call(_, Request::Map | Request::Status | Request::Probe | Request::Timestamp, _) => {}
             Work::Call(from, request, layout) => {
                 self.with_machine(io, raft, |machine, cx| {
-                    let shed = if is_late { Shed::ALL } else { cx.shed };
                     machine.request(&Context { shed, ..*cx }, from, request, layout)
                 });
             }
@@ -307,9 +292,9 @@ impl Executor {
         self.start_serving(io, raft);
         self.flow_control.serve(io, raft);
         if self.is_serving() {
-            self.flow_control.line_waited(io.now, io.inbound.outlook().max(io.admission.delay()));
+            self.flow_control.line_waited(io.now, io.inbound.wait().max(io.admission.delay()));
             let shed = self.shed(io, raft);
-            if shed != Shed::NONE {
+            if shed != Shed::NONE || io.admission.cause().is_some() {
                 self.flow_control.blame(io.now, self.cause_of_shed(io, raft));
             }
             self.flow_control.refuses(io.now, shed, io.inbound.is_empty() && !io.admission.is_pressed());

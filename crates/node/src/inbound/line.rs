@@ -6,11 +6,8 @@
 
 use super::Queued;
 use leasehold_machine::contract::Caller;
-use leasehold_machine::timing::MS;
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
-
-const PACE_SPAN: u64 = 2_000 * MS;
 
 #[derive(Default)]
 struct Backlog {
@@ -26,13 +23,15 @@ pub(super) struct Line {
     turns: VecDeque<Caller>,
     len: usize,
     bytes: usize,
-    /// Since when it has been served without running empty, and how many have left. Both are halved as they age.
-    pace: Option<(u64, u64)>,
 }
 
 impl Line {
     pub fn is_empty(&self) -> bool {
         self.len == 0
+    }
+
+    pub fn len(&self) -> usize {
+        self.len
     }
 
     pub fn bytes(&self) -> usize {
@@ -50,22 +49,6 @@ impl Line {
         let firsts = self.turns.iter().take(16).map(|caller| now - self.backlogs[caller].items[0].arrived);
         let count = firsts.len() as u64;
         firsts.sum::<u64>() / count.max(1)
-    }
-
-    /// The same, or more if the last will wait over twice as long at the line's pace. So a flood need not stand for seconds
-    /// to be known for one.
-    pub fn outlook(&mut self, now: u64) -> u64 {
-        if self.is_empty() {
-            self.pace = None;
-            return 0;
-        }
-        let wait = self.wait(now);
-        let (since, left) = self.pace.get_or_insert((now, 0));
-        if now > *since + PACE_SPAN {
-            (*since, *left) = ((*since + now) / 2, *left / 2);
-        }
-        let took = now - *since;
-        wait.max((self.len as u64 * took / (2 * *left).max(1)).min(3 * wait.min(took)))
     }
 
     pub fn push(&mut self, mut queued: Queued) {
@@ -86,7 +69,6 @@ impl Line {
         if !backlog.items.is_empty() {
             self.turns.push_back(caller);
         }
-        self.pace.iter_mut().for_each(|(_, left)| *left += 1);
         Some(queued)
     }
 
@@ -142,20 +124,5 @@ mod tests {
         assert_eq!(line.extract(|queued| [13, 40].contains(&id(queued))).len(), 2);
         assert_eq!(Vec::from_iter(std::iter::from_fn(|| Some(id(&line.pop()?)))), [10, 20, 11, 21, 12]);
         assert_eq!((line.len, line.bytes()), (0, 0));
-    }
-
-    /// After 0.9 s in which one left each millisecond.
-    fn outlook_ms(at_first: u64, each_ms: u64) -> u64 {
-        let mut line = Line::default();
-        for ms in 0..900 {
-            (0..each_ms + if ms == 0 { at_first } else { 0 }).for_each(|_| line.push(call(ms * MS, 1, 1)));
-            (_, _) = (line.outlook(ms * MS), line.pop());
-        }
-        line.outlook(900 * MS) / MS
-    }
-
-    #[test]
-    fn a_flood_shows_before_anybody_has_waited_long_and_a_backlog_is_none() {
-        assert_eq!([outlook_ms(0, 6), outlook_ms(1_700, 1)], [2_250, 900]);
     }
 }

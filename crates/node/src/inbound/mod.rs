@@ -14,10 +14,11 @@
 //! when a call reached its socket.
 
 mod line;
+mod pace;
 mod parked;
 mod rounds;
 
-use crate::admission::{Admission, excess};
+use crate::admission::{Admission, Waits, excess};
 use crate::transport::encoded_size;
 use crate::transport::message::Work;
 use leasehold_machine::contract::{Caller, Machine};
@@ -26,6 +27,7 @@ use leasehold_machine::timing::MS;
 use leasehold_proto::shed::{Priority, Shed};
 use leasehold_proto::{GroupId, Lock, Release, Request, TxnId};
 use line::Line;
+use pace::Pace;
 use parked::Parked;
 use rustc_hash::FxHashSet;
 use std::collections::BTreeMap;
@@ -53,11 +55,13 @@ pub(crate) struct Queued {
     pub rows: LookedUp,
     /// In memory. If the driver has not said, it is zero until the work has to wait.
     pub bytes: usize,
+    /// It is a newcomer that has got a place in line.
+    pub is_admitted: bool,
 }
 
 impl Queued {
     pub fn new(arrived: u64, group: GroupId, work: Work) -> Queued {
-        Queued { arrived, group, work, bytes: 0, rows: LookedUp::default() }
+        Queued { arrived, group, work, bytes: 0, is_admitted: false, rows: LookedUp::default() }
     }
 
     /// All work from other groups counts as one connection's.
@@ -93,8 +97,8 @@ impl Queued {
         }
     }
 
-    pub fn is_refused(&self, shed: impl FnOnce() -> Shed) -> bool {
-        self.priority().is_some_and(|priority| shed().refuses(priority))
+    pub fn is_refused(&self, shed: Shed) -> bool {
+        shed != Shed::NONE && self.priority().is_some_and(|priority| shed.refuses(priority))
     }
 
     /// Without asking whether it is part of a handoff, which costs a lookup.
@@ -149,8 +153,13 @@ struct Round {
     /// The waits of what has been served, by rank, and those of other nodes' messages.
     waits: [Mean; 4],
     peers: Mean,
-    /// Only refusals keep the newcomers' line from growing.
-    is_hopeless: bool,
+}
+
+impl Round {
+    /// Of the work that cannot be refused.
+    fn common_wait(&self) -> u64 {
+        self.waits[Rank::Ordinary as usize].get().max(self.peers.get())
+    }
 }
 
 #[derive(Default)]
@@ -162,11 +171,12 @@ pub(crate) struct Inbound {
     secondaries: FxHashSet<TxnId>,
     parked: Parked,
     round: Round,
+    pace: Pace,
     /// The transactions that have begun and have yet to let a read in, and until when the last of them rations reads.
     begun: usize,
     rations_until: u64,
     /// Of new work, as of the last round.
-    outlook: u64,
+    wait: u64,
 }
 
 impl Inbound {
@@ -179,8 +189,8 @@ impl Inbound {
     }
 
     /// For how long new work stands in line.
-    pub fn outlook(&self) -> u64 {
-        self.outlook
+    pub fn wait(&self) -> u64 {
+        self.wait
     }
 
     /// What is refused so that no line fills.
@@ -221,8 +231,9 @@ impl Inbound {
         !self.secondaries.is_empty() && queued.secondary().is_some_and(|txn| self.secondaries.contains(&txn))
     }
 
-    fn join(&mut self, rank: Rank, queued: Queued) {
+    fn join(&mut self, rank: Rank, mut queued: Queued) {
         if queued.usual_rank() == Rank::Newcomer && rank == Rank::Newcomer {
+            queued.is_admitted = true;
             self.secondaries.extend(queued.secondary());
         }
         self.line(rank).push(queued);
@@ -278,18 +289,16 @@ impl Inbound {
     }
 
     /// Its leader has got to this work.
-    pub fn note_served(&mut self, now: u64, queued: &Queued) {
+    pub fn note_served(&mut self, now: u64, queued: &Queued, is_refused: bool) {
         let rank = queued.usual_rank();
+        if rank == Rank::Newcomer && !is_refused {
+            self.pace.served(now);
+        }
         self.round.waits[rank as usize].add(now - queued.arrived);
         if rank == Rank::Newcomer && queued.secondary().is_none() {
             self.begun = (self.begun + 1).min(MOST_SAVED_READS * TRANSACTIONS_FOR_A_READ);
             self.rations_until = now + RATIONED_FOR;
         }
-    }
-
-    /// A newcomer has been refused because it stood in line for too long, so that is no backlog which will drain.
-    pub fn note_hopeless(&mut self) {
-        self.round.is_hopeless = true;
     }
 
     fn rations_reads(&self, now: u64, admission: &Admission) -> bool {
@@ -324,16 +333,18 @@ impl Inbound {
         last
     }
 
-    /// Ends a round. Returns how long transactions and reads wait now.
-    fn waits(&mut self, now: u64) -> (u64, u64) {
-        let Round { waits, peers, is_hopeless, .. } = std::mem::take(&mut self.round);
-        let [_, ordinary, newcomers, readers] = RANKS.map(|rank| waits[rank as usize].get());
-        let (newcomers_line, readers_line) =
-            (self.line(Rank::Newcomer).outlook(now), self.line(Rank::Reader).outlook(now));
-        self.outlook = newcomers_line.max(readers_line);
-        let newcomers = if is_hopeless { 2 * leasehold_proto::tolerance::BURST } else { newcomers.max(newcomers_line) };
-        let common = ordinary.max(peers.get());
-        (common.max(newcomers), common.max(readers).max(readers_line))
+    /// Ends a round.
+    fn waits(&mut self, now: u64) -> Waits {
+        let round = std::mem::take(&mut self.round);
+        let [_, _, newcomers, readers] = round.waits.map(Mean::get);
+        let (newcomers_line, readers_line) = (self.line(Rank::Newcomer).wait(now), self.line(Rank::Reader).wait(now));
+        self.wait = newcomers_line.max(readers_line);
+        Waits {
+            common: round.common_wait(),
+            newcomers: newcomers.max(newcomers_line),
+            readers: readers.max(readers_line),
+            pile: self.pace.pile(now, self.lines[Rank::Newcomer as usize].len(), newcomers_line),
+        }
     }
 }
 

@@ -8,6 +8,7 @@ use crate::exec::Stage;
 use crate::transport::message::Work;
 use leasehold_machine::contract::Caller;
 use leasehold_machine::read_ahead::ReadAhead;
+use leasehold_machine::timing::MS;
 use leasehold_proto::Response;
 
 /// What every round takes of each rank. All at once could delay a leader's heartbeats, and depose it.
@@ -21,6 +22,9 @@ const CALL_BYTES: usize = 16 << 10;
 
 /// What the driver gets served between two looks at its clock.
 const TURN: usize = 4;
+
+/// If a round's input has waited this long, more is still unread, and the rest of its time is not to spare for new work.
+const STILL_UNREAD: u64 = 100 * MS;
 
 /// So many refusals cost as much as a call that is served.
 const REFUSALS_FOR_ONE: usize = 16;
@@ -61,7 +65,8 @@ impl Node {
         self.serve_parked(TURN)
             || self.serve_rank(Rank::Urgent, TURN)
             || self.serve_rank(Rank::Ordinary, TURN)
-            || self.serve_rank(Rank::Newcomer, TURN) | self.serve_reads(TURN)
+            || self.io.inbound.round.common_wait() < STILL_UNREAD
+                && self.serve_rank(Rank::Newcomer, TURN) | self.serve_reads(TURN)
     }
 
     /// The queue's part of every round, however full that is.
@@ -75,8 +80,8 @@ impl Node {
         self.serve_rank(Rank::Newcomer, least);
         self.serve_rank(Rank::Reader, 1);
         self.serve_reads(least - 1);
-        let (transactions, reads) = self.io.inbound.waits(self.io.now);
-        self.io.admission.observe(self.io.now, transactions, reads);
+        let waits = self.io.inbound.waits(self.io.now);
+        self.io.admission.observe(self.io.now, waits);
     }
 
     /// Whether another round would serve something.

@@ -21,13 +21,13 @@ use super::{
     Act, Effects, Given, NO_MEMORY, OVERLOADED, Outcome, Snapshot, holder, implicit_prepare, invalid, prelock, read,
     validate,
 };
+use crate::Result;
 use crate::mvcc::versions::Row;
 use crate::table::counters::Share;
 use crate::table::effect::{Change, List, Number, Record, Target};
 use crate::table::{Held, LOCK_BYTES, Slot, TXN_BYTES, TxnState};
 use crate::waits::queues::{self, Waiter, objection};
 use crate::waits::{Call, PATIENCE, Until};
-use crate::{Result, lease};
 use leasehold_proto::limits::{CHUNK_BYTES, MAX_KEYS_BYTES, MAX_LOCKS};
 use leasehold_proto::*;
 
@@ -205,7 +205,8 @@ fn begin(
         TxnStatus::Decided(verdict) => return Err(Response::Decided(verdict).into()),
         TxnStatus::Unknown => {
             let open = lock.open.as_ref().ok_or(Response::TooOld)?;
-            if verdict::is_too_late_to_open(s, txn.lease_ms, open.reading)
+            let counts_from = s.early_renewals.start_of(txn, open.reading, s.cx.now).ok_or(Response::Stale)?;
+            if verdict::may_have_collected_since(s, open.reading)
                 || open.reading < s.state.unsafe_recoveries.fenced_at
                 || s.withdrawn.may_have_refused(txn.id, open.reading, s.cx.now)
             {
@@ -216,7 +217,7 @@ fn begin(
                 None if lacks_start_ts && !may_grant_early(s) => return Err(Until::Timestamp.into()),
                 _ => lock.start_ts,
             };
-            let deadline = lease::counts_from(txn.lease_ms, open.reading, s.cx.now) + u64::from(txn.lease_ms);
+            let deadline = counts_from + u64::from(txn.lease_ms);
             let hold_until = open.max_hold_ms.map(|ms| s.cx.now.saturating_add(ms));
             let record = Record { address: open.address, hold_until, ..Record::new(open.name.as_bytes(), start_ts) };
             return Ok((start_ts, Some((record, deadline))));

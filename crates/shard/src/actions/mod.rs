@@ -63,6 +63,7 @@ pub struct Snapshot<'a> {
     pub oracle: &'a Oracle,
     pub filled: &'a full_disk::Filled,
     pub withdrawn: &'a Withdrawn,
+    pub early_renewals: &'a super::early_renewals::EarlyRenewals,
     pub out: &'a Outbox,
     pub charge: &'a Charge,
     /// The number of the leader's entry that has the last split, or zero.

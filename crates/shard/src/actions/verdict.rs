@@ -100,8 +100,13 @@ impl TxnStatus {
 /// Whether a request that echoes `reading` may no longer open a record: it is stale, or its transaction may have had a
 /// verdict that is gone.
 pub(super) fn is_too_late_to_open(s: &Snapshot, lease_ms: u32, reading: LeaseTime) -> bool {
-    let may_be_collected = || s.timestamps.lowest_verdict_since(reading) < s.state.verdicts_since();
-    is_stale(lease_ms, reading, s.cx.now) || s.cx.now.saturating_sub(reading) > RECENT_MS && may_be_collected()
+    is_stale(lease_ms, reading, s.cx.now) || may_have_collected_since(s, reading)
+}
+
+/// Whether a verdict that was reached after this `reading` may be gone.
+pub(super) fn may_have_collected_since(s: &Snapshot, reading: LeaseTime) -> bool {
+    s.cx.now.saturating_sub(reading) > RECENT_MS
+        && s.timestamps.lowest_verdict_since(reading) < s.state.verdicts_since()
 }
 
 /// Creates the record of a transaction whose primary this is. Returns what history it holds back.

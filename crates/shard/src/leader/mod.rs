@@ -171,6 +171,7 @@ impl Leader {
             oracle,
             filled: &self.filled,
             withdrawn,
+            early_renewals: &self.leases.early,
             out,
             charge,
             split_entry: self.splitting.entry,
@@ -668,6 +669,7 @@ impl Leader {
         self.tick_unsafe_recovery(cx);
         self.questions.follow_map(cx);
         self.withdrawn.tick();
+        self.leases.early.tick(cx.now);
         self.review_prelocks(cx);
         self.expectations.tick();
         self.parked.tick(cx.micros);

@@ -7,7 +7,7 @@ cut seat from meta order account
 advance 3s
 hold bob's stamped to seat
 bob: lock seat/A1
-advance 4s
+advance 5500ms
 deliver
 hold bob's stamped to seat
 advance 3s

@@ -98,18 +98,24 @@ fn a_flood_of_reads_waits_behind_a_buyer_and_is_refused_alone() {
 }
 
 #[test]
-fn a_newcomer_whose_lease_is_too_short_for_the_line_is_refused_and_does_not_ask_again() {
+fn a_newcomer_outwaits_its_reading_only_if_its_heartbeats_pass_it() {
     let mut cluster = with_held_seat();
     lag(&mut cluster, 50, 80);
-    (1..=24_500).for_each(|number: u64| _ = first_lock(&mut cluster, 1, number, &number.to_string()));
-    let (brief, usual) =
-        (first_lock_for(&mut cluster, 1, 30_000, "a", 2_000), first_lock(&mut cluster, 1, 30_001, "b"));
-    cluster.wait_for(1_000, |cluster| matches!(cluster.replies.get(&usual), Some(Response::Granted(_))));
-    assert_eq!(cluster.replies.get(&brief), Some(&Response::Overloaded));
+    (1..=32_000).for_each(|number: u64| _ = first_lock(&mut cluster, 1, number, &number.to_string()));
+    let [silent, alive] =
+        [(40_000, "a"), (40_001, "b")].map(|(number, key)| first_lock_for(&mut cluster, 1, number, key, 2_000));
+    for _ in 0..3 {
+        let beat =
+            Heartbeat { coordinator: 2, reading: cluster.reading, numbers: vec![40_001], ..Heartbeat::default() };
+        cluster.send(1, SHARD, Request::Heartbeat(beat));
+        cluster.pass(400);
+    }
+    assert_eq!(cluster.replies.get(&silent), Some(&Response::Stale));
+    assert!(matches!(cluster.replies.get(&alive), Some(Response::Granted(_))), "{:?}", cluster.replies.get(&alive));
 }
 
 #[test]
-fn a_line_that_only_such_refusals_keep_from_growing_is_cut_short() {
+fn a_line_that_keeps_growing_soon_turns_newcomers_away_at_once() {
     let mut cluster = with_held_seat();
     lag(&mut cluster, 50, 80);
     let (mut last, mut number) = (Vec::new(), 0);

@@ -126,11 +126,9 @@ impl FlowControl {
         self.shed = (shed.min(told.plus(step)).max(least), now / MS);
     }
 
-    /// It refuses for this cause. One that has set others off is named for a moment longer.
+    /// It refuses for this cause.
     pub fn blame(&mut self, now: u64, cause: Overload) {
-        if now >= self.cause.1 || cause == self.cause.0 || cause == Overload::TooLate {
-            self.cause = (cause, now + PERIOD);
-        }
+        self.cause = (cause, now + PERIOD);
     }
 
     /// The first in its lines has waited this long. Its answer takes a moment more.

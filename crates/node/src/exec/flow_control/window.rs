@@ -6,6 +6,9 @@
 //! A queue in the network delays heartbeats, and nobody can refuse what stands in it. With a window it forms in the
 //! coordinators instead, which refuse new transactions before sending them. The window shrinks while the link has a
 //! queue, and grows while it has none.
+//!
+//! A host that takes time from the leader or its only follower lengthens round trips too, however few calls come. So a window
+//! always has room for the load that the link carried without a queue, at the present round trip.
 
 use super::PERIOD;
 use leasehold_machine::timing::MS;
@@ -20,6 +23,12 @@ const MOST_WAITED: u64 = 100 * MS;
 
 /// The usual round trip is the quickest of the last one to two such spans.
 const SPAN: u64 = 15_000 * MS;
+
+/// The usual load is averaged over about so many periods. A flood's first moments count for little in it.
+const REMEMBERED: u64 = 32;
+
+/// No window makes room for a longer round trip.
+const LONGEST: u64 = 500 * MS;
 
 /// Of all coordinators together. Fewer calls than this are not what fills a link.
 const LEAST_BYTES: u64 = 64 * CALL_BYTES as u64;
@@ -37,6 +46,12 @@ pub struct Window {
     excess: [u64; 2],
     calls: u64,
     total_bytes: Option<u64>,
+    /// The bytes of a period's calls while the link had no queue, averaged over so many periods.
+    without_queue: (u64, u64),
+    /// The same of the last few periods. It is less if the link has become narrower.
+    lately: u64,
+    /// What the lesser of those two has on its way, at the latest round trip.
+    usual_load: u64,
 }
 
 fn lower(least: &mut Option<u64>, sample: u64) {
@@ -85,7 +100,10 @@ impl Window {
     }
 
     pub fn of_each(&self, coordinators: usize) -> Option<u32> {
-        self.total_bytes.map(|bytes| (bytes / coordinators.max(1) as u64).try_into().unwrap_or(u32::MAX))
+        let share = |bytes: u64| bytes / coordinators.max(1) as u64;
+        // Only whole calls fit.
+        let least = share(self.usual_load).next_multiple_of(CALL_BYTES.into());
+        self.total_bytes.map(|bytes| share(bytes).max(least).try_into().unwrap_or(u32::MAX))
     }
 
     /// Ends a period.
@@ -100,8 +118,16 @@ impl Window {
         // A follower that is merely slow opens no window: it loses its coordinators instead.
         let relayed = Some(std::mem::take(&mut self.slowest_relay)).filter(|_| self.total_bytes.is_some());
         self.excess = [on_link.max(relayed.unwrap_or(0)).saturating_sub(self.usual_round_trip()), self.excess[0]];
+        let mean = |mean: u64, periods: u64| (mean * (periods - 1) + offered) / periods;
+        self.lately = if self.lately == 0 { offered } else { mean(self.lately, REMEMBERED / 4) };
+        if self.total_bytes.is_none() && self.excess.iter().all(|&excess| excess <= FULL / 2) {
+            let periods = REMEMBERED.min(self.without_queue.1 + 1);
+            self.without_queue = (mean(self.without_queue.0, periods), periods);
+        }
         // What the link has just carried in that time keeps it busy, with no longer a queue.
         let (carried, least) = (offered * FULL / PERIOD, LEAST_BYTES.max(coordinators as u64 * u64::from(CALL_BYTES)));
+        // A call takes a round trip to the leader, and one to a follower.
+        self.usual_load = self.without_queue.0.min(self.lately) * (2 * took.min(LONGEST) + FULL) / PERIOD;
         self.total_bytes = match self.total_bytes {
             None if self.queue_delay() > FULL => Some(carried.max(least)),
             None => None,
@@ -128,6 +154,8 @@ mod tests {
         for took in round_trips_ms {
             window.calls = 1_000;
             window.round_trip(took * MS, waited_ms * MS, false);
+            // As if it had been idle until the first slow period.
+            window.without_queue = (0, REMEMBERED);
             window.adjust(SPAN, 10);
         }
         window.of_each(10).map(|bytes| bytes / CALL_BYTES)
@@ -140,6 +168,23 @@ mod tests {
         assert_eq!(after_waits(window, &[220; 10], 1_000), None);
         assert_eq!(after(window, &[70; 10]), None);
         assert_eq!(after_waits(window, &[400, 400], 2_500), Some(60), "long lines hide no full link");
+    }
+
+    #[test]
+    fn a_delay_that_the_calls_do_not_cause_holds_none_of_them_back_for_long() {
+        for slow_ms in [80, 150, 400] {
+            let (window, mut waiting) = (&mut Window::default(), 0);
+            for period in 0..300 {
+                let slow_ms = if period < 20 { 5 } else { slow_ms };
+                // A call takes two round trips.
+                let most = window.of_each(1).map_or(u64::MAX, |bytes| u64::from(bytes / CALL_BYTES) * 50 / slow_ms);
+                window.calls = most.min(waiting + 1_000);
+                waiting = waiting + 1_000 - window.calls;
+                window.round_trip(slow_ms * MS, 0, false);
+                window.adjust(SPAN, 10);
+                assert!(waiting < 1_000, "{waiting} wait after {period} periods at {slow_ms} ms");
+            }
+        }
     }
 
     #[test]

@@ -95,7 +95,7 @@ fn a_slow_disk_holds_up_no_commit_and_reads_nothing_for_those_that_are_refused()
     let calls = Vec::from_iter((1..=2_000).map(|number| first_lock(&mut cluster, 1, number, &number.to_string())));
     assert_eq!(disk.reading(), 256);
     assert!(cluster.put(1, "order"));
-    cluster.pass(2_500);
+    cluster.pass(tolerance::BURST / 1_000 + 500);
     assert!(cluster.node(1).delay() > tolerance::BURST, "the wait for the disk counts");
 
     disk.finish(1);
