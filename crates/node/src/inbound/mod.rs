@@ -29,8 +29,9 @@ use leasehold_proto::{GroupId, Lock, Release, Request, TxnId};
 use line::Line;
 use pace::Pace;
 use parked::Parked;
-use rustc_hash::FxHashSet;
+use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
+use std::collections::hash_map::Entry;
 
 /// For so long in each round, calls are served in the order in which they come.
 const IN_ORDER: u64 = 2 * MS;
@@ -55,7 +56,7 @@ pub(crate) struct Queued {
     pub rows: LookedUp,
     /// In memory. If the driver has not said, it is zero until the work has to wait.
     pub bytes: usize,
-    /// It is a newcomer that has got a place in line.
+    /// It has got a place among the newcomers.
     pub is_admitted: bool,
 }
 
@@ -168,7 +169,8 @@ pub(crate) struct Inbound {
     /// What has come for leaders that do not serve now, with its size.
     held: BTreeMap<GroupId, (Vec<Queued>, usize)>,
     /// The transactions whose first lock on another shard than their primary is among the newcomers.
-    secondaries: FxHashSet<TxnId>,
+    /// Each with how many copies of it are, and whether its verdict has come since.
+    secondaries: FxHashMap<TxnId, (u32, bool)>,
     parked: Parked,
     round: Round,
     pace: Pace,
@@ -226,29 +228,35 @@ impl Inbound {
         None
     }
 
-    /// Whether it must stay behind its transaction's first lock. A rollback that passed would leave that lock stray.
-    pub fn follows_newcomer(&self, queued: &Queued) -> bool {
-        !self.secondaries.is_empty() && queued.secondary().is_some_and(|txn| self.secondaries.contains(&txn))
+    /// Whether it must stay behind its transaction's first lock. A release that passed would leave that lock stray.
+    /// A verdict does pass, and the lock is dropped. Its rows would otherwise be held for as long as the line is.
+    pub fn follows_newcomer(&mut self, queued: &Queued) -> bool {
+        let txn = queued.secondary().filter(|_| !self.secondaries.is_empty());
+        let Some((_, has_ended)) = txn.and_then(|txn| self.secondaries.get_mut(&txn)) else { return false };
+        let is_verdict = matches!(queued.work, Work::Call(_, Request::Resolve { .. } | Request::Rollback { .. }, _));
+        *has_ended |= is_verdict;
+        !is_verdict
     }
 
     fn join(&mut self, rank: Rank, mut queued: Queued) {
-        if queued.usual_rank() == Rank::Newcomer && rank == Rank::Newcomer {
-            queued.is_admitted = true;
-            self.secondaries.extend(queued.secondary());
+        queued.is_admitted = rank == Rank::Newcomer;
+        if queued.is_admitted {
+            queued.secondary().into_iter().for_each(|txn| self.secondaries.entry(txn).or_default().0 += 1);
         }
         self.line(rank).push(queued);
     }
 
+    /// The first in line, unless nobody wants that any more.
     fn pop(&mut self, rank: Rank) -> Option<Queued> {
-        let queued = self.line(rank).pop()?;
-        if rank == Rank::Newcomer {
-            self.left(&queued);
-        }
-        Some(queued)
+        self.line(rank).pop().filter(|queued| !self.left(queued))
     }
 
-    fn left(&mut self, queued: &Queued) {
-        queued.secondary().into_iter().for_each(|txn| _ = self.secondaries.remove(&txn));
+    /// Returns whether it is a first lock whose verdict has passed it.
+    fn left(&mut self, queued: &Queued) -> bool {
+        let Some(txn) = queued.secondary().filter(|_| queued.is_admitted) else { return false };
+        let Entry::Occupied(mut entry) = self.secondaries.entry(txn) else { return false };
+        entry.get_mut().0 -= 1;
+        if entry.get().0 == 0 { entry.remove().1 } else { entry.get().1 }
     }
 
     /// Keeps work for a leader that does not serve now, or gives it back if that has too much.
@@ -269,7 +277,8 @@ impl Inbound {
             if queued.is_heartbeat() {
                 heartbeats.push(queued.work);
             } else {
-                self.join(if self.follows_newcomer(&queued) { Rank::Newcomer } else { queued.rank(machine) }, queued);
+                let rank = if self.follows_newcomer(&queued) { Rank::Newcomer } else { queued.rank(machine) };
+                self.join(rank, queued);
             }
         }
         heartbeats
@@ -278,7 +287,7 @@ impl Inbound {
     /// Takes out a group's work, but for what is parked.
     pub fn withdraw(&mut self, group: GroupId) -> Vec<Queued> {
         let mut all = Vec::from_iter(self.lines.iter_mut().flat_map(|line| line.extract(|it| it.group == group)));
-        all.iter().for_each(|queued| self.left(queued));
+        all.iter().for_each(|queued| _ = self.left(queued));
         all.extend(self.held.remove(&group).unwrap_or_default().0);
         all
     }
@@ -328,7 +337,7 @@ impl Inbound {
             *bytes -= held.extract_if(.., |queued| queued.caller() == caller).map(|it| it.bytes).sum::<usize>();
         }
         let mut last = Vec::from_iter(self.lines.iter_mut().flat_map(|line| line.remove(caller)));
-        last.iter().for_each(|queued| self.left(queued));
+        last.iter().for_each(|queued| _ = self.left(queued));
         last.retain(|queued| queued.usual_rank() == Rank::Ordinary);
         last
     }

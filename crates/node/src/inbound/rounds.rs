@@ -130,7 +130,10 @@ impl Node {
     fn serve_rank(&mut self, rank: Rank, most: usize) -> bool {
         let mut cost = 0;
         while cost < most * REFUSALS_FOR_ONE && self.io.inbound.has_next(rank) {
-            let queued = self.io.inbound.pop(rank).expect("it has a next");
+            let Some(queued) = self.io.inbound.pop(rank) else {
+                cost += 1;
+                continue;
+            };
             let weight = 1 + queued.bytes / CALL_BYTES;
             cost += if self.give(queued, Stage::Unread) { weight * REFUSALS_FOR_ONE } else { 1 };
         }

@@ -120,7 +120,37 @@ fn a_parked_call_is_not_missing_and_a_client_that_has_left_joins_no_queue() {
 }
 
 #[test]
-fn a_first_lock_for_another_primary_waits_with_the_newcomers_and_its_rollback_behind_it() {
+fn a_first_lock_for_another_primary_waits_with_the_newcomers_and_its_release_behind_it() {
+    let release =
+        |txn, key| Request::Release(Release { txn, seq: 2, keys: vec![key], shares: Vec::new(), unlock: None });
+    let (mut cluster, key, calls) = take_back_a_queued_lock(release);
+    let leader = cluster.leader(SHARD).unwrap();
+    assert_eq!(cluster.node(leader).backlog_bytes(), 0, "neither stands before a commit");
+    cluster.pass(20);
+    assert_eq!(calls.map(|call| cluster.replies.get(&call)), [None; 2]);
+    cluster.wait_for(50, |cluster| calls.iter().all(|call| cluster.replies.contains_key(call)));
+    assert_is_free(&mut cluster, &key);
+}
+
+#[test]
+fn its_rollback_passes_it_and_it_is_never_granted() {
+    let verdict = Verdict::RolledBack { reason: AbortReason::NeverOpened, floor: Timestamp::NONE };
+    let (mut cluster, key, [lock, rollback]) =
+        take_back_a_queued_lock(|txn, _| Request::Resolve { txn: txn.id, verdict, carried: None });
+    cluster.wait_for(20, |cluster| cluster.replies.contains_key(&rollback));
+    cluster.pass(50);
+    assert_eq!(cluster.replies.get(&lock), None);
+    assert_is_free(&mut cluster, &key);
+}
+
+fn assert_is_free(cluster: &mut Cluster, key: &str) {
+    let buyer = first_lock(cluster, cluster.leader(SHARD).unwrap(), 1, key);
+    cluster.pass(20);
+    assert!(matches!(cluster.replies.get(&buyer), Some(Response::Granted(Granted { waited: false, .. }))));
+}
+
+/// Returns the key, and the two calls.
+fn take_back_a_queued_lock(undo: impl Fn(Txn, Key) -> Request) -> (Cluster, String, [u64; 2]) {
     let mut cluster = Cluster::with_shards(1, 2);
     cluster.layout = 2;
     let map = cluster.node(1).map().unwrap().clone();
@@ -142,13 +172,6 @@ fn a_first_lock_for_another_primary_waits_with_the_newcomers_and_its_rollback_be
     };
     (1..=1_000).for_each(|number| _ = first_lock(&mut cluster, leader, 1_000 + number, &format!("{{{key}}}{number}")));
     let lock = cluster.send(leader, SHARD, Request::Lock(lock));
-    let verdict = Verdict::RolledBack { reason: AbortReason::NeverOpened, floor: Timestamp::NONE };
-    let rollback = cluster.send(leader, SHARD, Request::Resolve { txn: txn.id, verdict, carried: None });
-    assert_eq!(cluster.node(leader).backlog_bytes(), 0, "neither stands before a commit");
-    cluster.pass(20);
-    assert_eq!([lock, rollback].map(|call| cluster.replies.get(&call)), [None; 2]);
-    cluster.wait_for(50, |cluster| [lock, rollback].iter().all(|call| cluster.replies.contains_key(call)));
-    let buyer = first_lock(&mut cluster, leader, 1, &key);
-    cluster.pass(20);
-    assert!(matches!(cluster.replies.get(&buyer), Some(Response::Granted(Granted { waited: false, .. }))));
+    let undo = cluster.send(leader, SHARD, undo(txn, key.clone().into()));
+    (cluster, key, [lock, undo])
 }
