@@ -1,4 +1,4 @@
-regions 70ms 70ms 12ms clients:z2
+regions 30ms 30ms 12ms clients:z2
 lead from z2 z1
 advance 8s
 zones
@@ -7,7 +7,7 @@ replicas meta
 seat z2, account z2, order z2, meta z2
 meta: in z2 z1 z0
 
-# Her connections are made, and the shards learn which witness is nearer.
+# Her connections are made.
 ann: lock seat/A0 account.ann order.0
 advance 1s
 ann: rollback
