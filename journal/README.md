@@ -181,6 +181,8 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 
 - [connections](connections.md): A connection is judged by who answers it.
 - [access](access.md): A transaction's id carries its certificate's prefixes.
+- [audit-trail](audit-trail.md): A flood is summed up by kind, so the trail drops no act.
+- [renewals](renewals.md): Clients move to new certificate files on new connections.
 - [revocations](revocations.md): How a revocation reaches every folder and connection.
 
 ## Limits of the design

@@ -7,4 +7,11 @@ If other traffic makes the picks random, all miss in 1 move of 10,000 among four
 
 **Why it is open.** More tries only make it rarer. The cure is for gateways to pass such a stream to each other, and they know nothing of each other today.
 
+| Other idea, on paper | Why not |
+|---|---|
+| Put the gateway's address into the stream's name, and let any gateway pass it on | A gateway would dial wherever a client says, and behind nginx the gateways share no secret to sign it with. One that is stopping has closed its port. |
+| A stopping gateway keeps its port open for moves | nginx would go on sending it new work, and rolling restarts would fail calls for everybody. |
+| After a miss, hold the large writer until the others in its stream have ended | It saves those behind the limit, and times out writers behind every proxy that has none. |
+| Learn whether there is a limit, by sending 1 MiB on a spare stream | That makes the last one safe, for about 40 lines in each of two clients. The large writer still fails. It is the best that a client can do alone. |
+
 **Test.** `test_a_large_transaction_passes_nginxs_size_limit_although_new_streams_reach_another_gateway` is expected to fail.

@@ -3,6 +3,7 @@
 import asyncio
 import atexit
 import ctypes
+import faulthandler
 import itertools
 import os
 import random
@@ -13,6 +14,7 @@ from collections.abc import Callable
 from typing import Any
 
 name, gateway, key = sys.argv[1:]
+faulthandler.register(signal.SIGUSR1)
 if name == "green_threads":
     from gevent import monkey
 

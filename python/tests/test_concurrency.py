@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import gc
 import queue
+import signal
 import subprocess
 import sys
 import threading
@@ -19,9 +20,19 @@ import leasehold
 
 def host(name: str, cluster: Cluster, key: str) -> list[str]:
     argv = [sys.executable, str(Path(__file__).with_name("hosts.py")), name, cluster.gateway, key]
-    ended = subprocess.run(argv, capture_output=True, text=True, timeout=60)
-    assert (ended.returncode, ended.stderr) == (0, "")
-    return ended.stdout.splitlines()
+    with subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
+        try:
+            said, complaints = process.communicate(timeout=60)
+        except subprocess.TimeoutExpired as late:
+            process.send_signal(signal.SIGUSR1)
+            with pytest.raises(subprocess.TimeoutExpired) as stacks:
+                process.communicate(timeout=5)
+            late.add_note((stacks.value.stderr or b"").decode())
+            raise
+        finally:
+            process.kill()
+    assert (process.returncode, complaints) == (0, "")
+    return said.splitlines()
 
 
 @pytest.mark.parametrize(

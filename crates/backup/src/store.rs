@@ -8,7 +8,7 @@ use std::ffi::OsString;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -74,9 +74,10 @@ impl Store {
         Ok(Store::Bucket(Bucket::from_env(url)?.into()))
     }
 
-    /// The same, but a shared folder is created if need be.
+    /// The same, but a shared folder is created if need be. The nodes may be other users of its group.
     pub fn bucket_to_write(url: &str) -> Result<Store> {
-        url.strip_prefix("file://").map(fs::create_dir_all).transpose()?;
+        let create = |folder| fs::DirBuilder::new().recursive(true).mode(0o770).create(folder);
+        url.strip_prefix("file://").map(create).transpose()?;
         Store::bucket(url)
     }
 

@@ -164,6 +164,7 @@ async fn an_operator_who_reads_writes_aborts_and_backs_up_is_named_and_a_checkou
     shop.ok("ann", &["abort", &id.to_string()]);
     shop.ok("ann", &["split", "--to", "4"]);
     shop.ok("ann", &["backup", &url]);
+    assert_eq!(fs::metadata(shop.path("shared")).unwrap().permissions().mode() & 0o007, 0);
     let trail = shop.node();
     assert_eq!(trail.count(json!({"certificate": "client"})), 0);
     shop.ok("client", &["backup", &shop.path("file")]);
