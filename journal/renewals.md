@@ -20,3 +20,8 @@ A successor that is still dialling with refused files is closed when they change
 Closing them would be stricter, but an honest gateway's connection can have the old authority's certificate long after its renewal, and its open transactions would lose their leases. So open watches stay too, and the manual says so.
 
 **Python and TypeScript refused an intermediate authority in `ca.pem`,** which is what a company would put there. OpenSSL wants a self-signed root unless it is told otherwise. Rust, Go, Java and gRPC's own TLS take any anchor. The conformance suite now runs the manual's `openssl` commands.
+
+## Under load
+
+300 buyers in each of a Python and a TypeScript process held rows for a second, for 40 s. Every 4 s their certificate was renewed, and the one before last revoked. All 11,363 and 11,653 checkouts committed, the counters agreed, and none had a lost lease.
+A Python watch, whose connections the revocations closed, got every commit once.
