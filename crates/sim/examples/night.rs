@@ -7,7 +7,7 @@ use leasehold_sim::night::{self, Night};
 
 #[derive(Parser)]
 struct Args {
-    /// calm, slow, zone, both, hot, fleet, fleet-zone, wide, or a seed of the shape `straggling`
+    /// calm, slow, zone, both, hot, transfers, fleet, fleet-zone, wide, or a seed of the shape `straggling`
     #[arg(required = true)]
     scenes: Vec<String>,
     /// For the named scenes
@@ -37,6 +37,7 @@ fn main() -> Result<(), String> {
             ("zone", _) => (Night::calm().with_lost_zone(), args.seed),
             ("both", _) => (Night::calm().with_slow_node().with_lost_zone(), args.seed),
             ("hot", _) => (Night { hot_percent: 40, ..Night::calm() }, args.seed),
+            ("transfers", _) => (Night::dense().with_retirement(args.seed % 6 + 1), args.seed),
             ("fleet", _) => (Night::small_fleet().with_busy_hosts(args.seed, args.steal), args.seed),
             ("fleet-zone", _) => {
                 let night = Night { rate: 54_000, scale: 90, secs: 30, ..Night::small_fleet() };

@@ -72,6 +72,17 @@ impl Night {
         }
     }
 
+    /// A short one with so many buyers that every step of a change of leader meets some.
+    pub fn dense() -> Night {
+        Night { rate: 20_000, scale: 4, secs: 3, ..Night::calm() }
+    }
+
+    /// Its groups leave it in second 2.
+    pub fn with_retirement(mut self, node: NodeId) -> Night {
+        self.mishaps.push((2_200..2_200, Mishap::Retires(node)));
+        self
+    }
+
     /// Twelve nodes with two shards each, whose threads would be 55% busy if their hosts took nothing.
     pub fn small_fleet() -> Night {
         Night { nodes: 12, shards: 24, rate: 72_000, scale: 120, secs: 40, ..Night::calm() }
