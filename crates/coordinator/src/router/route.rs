@@ -382,6 +382,11 @@ impl Router {
         let route = self.route(group);
         match known {
             Some(leader) if term > route.term => self.follow(from, group, term, leader),
+            // The relay heard of that leader a moment later than this coordinator did.
+            Some(_) if route.state == State::Lost && (from, term, term) == (route.via, route.term, route.via_term) => {
+                route.via_term = 0;
+                self.take(Target::Leader(group), from);
+            }
             // With no term it has no replica, and so no reading of the lease clock.
             _ if from == route.via && (term == 0 || known.is_none() && term >= route.term) => {
                 route.via_term = term;

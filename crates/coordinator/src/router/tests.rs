@@ -530,6 +530,25 @@ fn a_follower_that_was_there_for_the_election_goes_on_relaying() {
     assert_eq!(rig.router.route(SHARD).via, 3);
 }
 
+/// The first search was just too early, and the next is not due for a while.
+#[test]
+fn calls_go_on_as_soon_as_a_relay_has_heard_of_the_new_leader_too() {
+    let mut rig = Rig::with_calls(1);
+    rig.followers = [(3, ROUTING_BUCKETS), (2, 0)];
+    rig.run(200);
+    rig.open(get(1));
+    rig.router.hint(3, SHARD, 2, None);
+    rig.router.outputs.clear();
+    (rig.leader, rig.term, rig.followers) = (2, 3, [(3, ROUTING_BUCKETS), (1, 0)]);
+    rig.router.hint(3, SHARD, 3, None);
+    rig.router.hint(2, SHARD, 3, Some(2));
+    rig.router.hint(3, SHARD, 3, None);
+    rig.router.hint(3, SHARD, 3, Some(2));
+    rig.open(get(1));
+    rig.run(2);
+    assert!(rig.router.calls.is_empty() && rig.answered_by == 3);
+}
+
 #[test]
 fn a_child_that_its_parents_relay_leads_is_reached_through_its_parents_leader() {
     let mut map = ClusterMap::clone(&router(3, 1).map);
