@@ -42,6 +42,8 @@ pub struct Census {
     pub changed_at: u64,
     /// From when the queue shows the effect of the last group that this reactor gained or lost.
     pub measured_at: u64,
+    /// So many more shards must leave whatever the queue shows, until then.
+    surplus: (u64, u64),
     /// This node or its zone leads more than the map gives it.
     pub is_crowded: bool,
     /// The groups that this reactor is about to transfer: from whom, to whom, and by when.
@@ -143,7 +145,16 @@ impl Census {
 
     /// Whether the queue shows all that has happened, or is about to, but for a transfer of `group`.
     pub fn has_measured(&self, now: u64, group: GroupId) -> bool {
-        now >= self.measured_at && self.promised.keys().all(|&it| it == group)
+        (now >= self.measured_at || self.surplus.0 > 0 && now < self.surplus.1) && self.promised.keys().all(|&it| it == group)
+    }
+
+    /// A shard has left a reactor that has no time for so many percent of its work.
+    pub fn shed(&mut self, now: u64, overload: u64) {
+        self.surplus = match self.surplus {
+            (shards, until) if now < until => (shards.saturating_sub(1), until),
+            // What it follows is about as much work as two more.
+            _ => (overload * (self.calls.len() as u64 + 2) / 100, now + 2 * ELECTION_TIMEOUT),
+        };
     }
 
     pub fn heir(&self, group: GroupId) -> Option<NodeId> {

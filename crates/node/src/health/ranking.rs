@@ -144,7 +144,7 @@ impl View {
     fn is_outranked(&self, by: &Candidate, term: Term) -> bool {
         let fullness = self.strain.fullness(self.leads, by.replicas);
         let has_more_room = fullness.exceeds(by.fullness());
-        let may_be_filled = !by.is_reserved && !by.strain.is_filling();
+        let may_be_filled = !by.is_reserved && (!by.strain.is_filling() || self.queue >= 3 * LONG_QUEUE);
         match term {
             Term::Delay => {
                 let can_bear_it = has_more_room || may_be_filled && self.delay.is_far_above(by.strain.forecast());

@@ -35,6 +35,9 @@ const LEAST_WANTED: u64 = WINDOW / 4;
 /// Calls that wait for this long may soon be refused.
 pub const LONG_QUEUE: u64 = 100 * MS;
 
+/// In percent. Chance does not overload a reactor by this much for two windows.
+const STEEP: u64 = 20;
+
 /// A node that was slow as a leader is taken to be so for this long.
 const MEMORY: u64 = 300_000 * MS;
 
@@ -225,9 +228,15 @@ impl Vitals {
         (1..SHORT_SPELL).contains(&self.stolen_windows) && self.hold_up < MARGIN
     }
 
-    /// How long calls have waited, for about a second.
+    /// How long calls have waited, for about a second. Half a second will do if that is growing fast.
     pub fn queue(&self) -> u64 {
-        self.queues.least(4)
+        self.queues.least(if self.overload() >= STEEP { 2 } else { 4 })
+    }
+
+    /// The percent of its work that it has no time for, as the growth of its queue shows.
+    pub fn overload(&self) -> u64 {
+        let [newest, last, before, ..] = self.queues.0;
+        (100 * newest.saturating_sub(last).min(last.saturating_sub(before)) / WINDOW).min(100)
     }
 
     /// What it tells its leaders.

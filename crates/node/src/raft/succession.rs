@@ -131,6 +131,7 @@ impl Consensus {
             Some((_, Reason::Outranked(Term::Room))) => self.succession.rest.begin(io.now, 0),
             Some((_, Reason::Outranked(Term::Queue))) => {
                 self.succession.rest.begin(io.now, io.health.vitals.queue());
+                io.health.census.shed(io.now, io.health.vitals.overload());
                 // Its processor may be slower, which no other measure shows.
                 if io.health.census.load(self.group) == Load::Whole {
                     io.health.penalize(io.now, Failure::Outrun)
