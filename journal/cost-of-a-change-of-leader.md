@@ -44,6 +44,16 @@ in turn, with seven transfers in each run. The usual p99 was 19-25 ms, most seco
 | The ceiling stays | 13-37, 20-37, 11-25 | 108, 108, 59 |
 | It is lowered | 20-29, 18-25, 20-31 | 127, 68, 124 |
 
+## The checkout that took five times as long
+
+In the simulator a transfer at 20,000 a second adds under 5 ms to the slowest checkout (`night transfers`). So a scratch build forced one every 3 s on real processes, and logged each call of over 30 ms.
+Only the first 22 s of one run were usable, since the host then took its time. Of ten transfers, five delayed no call by 30 ms, and four by 30 to 60 ms.
+In one, a few calls took up to 99 ms, and the slowest had waited 95 ms in its coordinator before it was first sent.
+
+The code has a cause that fits. A coordinator that goes through a relay may hear of the new leader before the relay does. The relay then says that it has no leader, and the route is lost again.
+The search is not due for 100 ms, and the relay's own word of the leader was ignored, since its term was no news. That word now reopens the route.
+A test of the router shows both. I did not time it again on real processes.
+
 ## Not built
 
 | Idea | Why not |
@@ -54,8 +64,6 @@ in turn, with seven transfers in each run. The usual p99 was 19-25 ms, most seco
 | No warning if the successor leads another shard | Coordinators that never call that shard would all shake hands at once |
 
 ## Open
-
-Four of those six runs had one transfer, or one other hold-up, in which a checkout took about five times the usual p99. I ran no night without transfers beside them, and did not trace it.
 
 A zone that was lost first refused nobody, and the slowest checkout took 930-1,130 ms. I then lost the other two in turn, for 3 s each and only 3 s after the last one's return, so that followers were still catching up.
 The second took up to 1.4 s, and the third refused 0, 10,628 and 17,641, with checkouts of up to 3 s. That was before a slow follower ceased to count as a full link.
