@@ -145,7 +145,8 @@ impl Census {
 
     /// Whether the queue shows all that has happened, or is about to, but for a transfer of `group`.
     pub fn has_measured(&self, now: u64, group: GroupId) -> bool {
-        (now >= self.measured_at || self.surplus.0 > 0 && now < self.surplus.1) && self.promised.keys().all(|&it| it == group)
+        (now >= self.measured_at || self.surplus.0 > 0 && now < self.surplus.1)
+            && self.promised.keys().all(|&it| it == group)
     }
 
     /// A shard has left a reactor that has no time for so many percent of its work.
