@@ -24,4 +24,4 @@ Closing them would be stricter, but an honest gateway's connection can have the 
 ## Under load
 
 300 buyers in each of a Python and a TypeScript process held rows for a second, for 40 s. Every 4 s their certificate was renewed, and the one before last revoked. All 11,363 and 11,653 checkouts committed, the counters agreed, and none had a lost lease.
-A Python watch, whose connections the revocations closed, got every commit once.
+A Python watch, whose connections the revocations closed, counted exactly as many commits.
