@@ -91,13 +91,14 @@ pub struct Candidate {
     /// The census gives it this one too.
     pub is_heir: bool,
     pub rank: Rank,
-    pub distance: u64,
+    /// What it would add to a call from the leader's zone: its distance, and as much as that makes its commits longer.
+    pub detour: u64,
 }
 
 impl Candidate {
-    /// Beside a replica of this `rank`. Callers are taken to be where the leaders should be, so a worse zone adds its distance.
+    /// Beside a replica of this `rank`. Callers are taken to be where the leaders should be, so a worse zone adds its detour.
     fn delay_beside(&self, rank: Rank) -> Delay {
-        Delay::of(self.delay.micros() + if self.rank > rank { self.distance } else { 0 })
+        Delay::of(self.delay.micros() + if self.rank > rank { self.detour } else { 0 })
     }
 
     /// The same, once it has the group.
@@ -249,7 +250,7 @@ mod tests {
             inherits: 0,
             is_heir: false,
             rank: 0,
-            distance: 0,
+            detour: 0,
         }
     }
 

@@ -205,6 +205,8 @@ impl Consensus {
     /// The voters that could stand, the map's favourite first.
     fn candidates<'a>(&'a self, io: &'a Io) -> impl Iterator<Item = Candidate> + Clone {
         let listed = io.map.replicas(self.group);
+        let live = self.voting_followers().filter(|it| it.is_live(io.now));
+        let nearest = live.map(|it| io.transport.distances.of(it.id)).min().unwrap_or(0);
         let staying = listed.iter().filter(|&&id| !self.members.is_being_removed(id));
         let followers = staying.filter_map(|&id| self.voting_followers().find(|it| it.id == id && it.last_ack.fit));
         followers.map(move |follower @ &Follower { id, heard_at, .. }| {
@@ -233,7 +235,7 @@ impl Consensus {
                 inherits: io.health.census.inherits(id, Some(self.group)),
                 is_heir: self.transfer.announced(io.now).or(io.health.census.heir(self.group)) == Some(id),
                 rank: io.map.rank(id),
-                distance: io.transport.distances.of(id),
+                detour: (2 * io.transport.distances.of(id)).saturating_sub(nearest),
             }
         })
     }
