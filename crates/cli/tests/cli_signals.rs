@@ -37,6 +37,18 @@ fn a_follower_waits_for_the_nodes_and_services_outlive_a_hangup() {
     }
 }
 
+/// The systemd unit of 0.4 sends it.
+#[test]
+fn sigusr1_stops_a_node_in_order() {
+    let folder = tempfile::tempdir().unwrap();
+    let mut command = Command::new(BINARY);
+    command.args(["node", "--listen", "127.0.0.1:0", "--dir"]).arg(folder.path().join("node"));
+    let mut node = Talk::start(command);
+    node.line();
+    assert!(Command::new("sh").args(["-c", &format!("kill -USR1 {}", node.process.pid())]).status().unwrap().success());
+    assert_eq!(node.process.wait(PATIENCE).unwrap().code(), Some(0));
+}
+
 #[test]
 fn a_hangup_ends_a_command_unless_it_runs_under_nohup() {
     let site = Site::start(1, 1);

@@ -121,6 +121,20 @@ mod tests {
     }
 
     #[test]
+    fn a_stop_excuses_a_bond_of_the_meta_group_only_beside_a_silent_peer() {
+        let excuses = |group, troubles: &[Trouble]| {
+            let mut timeline = Timeline::default();
+            troubles.iter().for_each(|&trouble| timeline.begin(trouble, 0));
+            timeline.bind(group, [2, 1, 3], 2_000 * MS);
+            !timeline.bonds.is_empty()
+        };
+        let (stops, silent) = (Trouble::Leaving(2), Trouble::Node(3));
+        let cases: [&[Trouble]; 4] = [&[], &[stops], &[silent], &[stops, silent]];
+        assert_eq!(cases.map(|it| excuses(0, it)), [false, true, true, true]);
+        assert_eq!(cases.map(|it| excuses(META, it)), [false, false, false, true]);
+    }
+
+    #[test]
     fn any_chance_to_end_a_bond_ends_the_excuse() {
         for (node, other) in [(1, NO_META), (META_NODE, NO_HOLDER)] {
             assert!(is_judged(2_000, &[other, (node, 4_200, 10_000)], &[]), "n{node} outlasts the third's return");

@@ -109,3 +109,15 @@ fn a_snapshot_of_a_stopped_node_loses_nothing_wherever_the_stop_is_cut_short() {
     }
     assert!((1..12).contains(&sales), "the stops are cut short both before and after the bond: {sales}");
 }
+
+#[test]
+fn a_node_that_stopped_among_both_peers_goes_on_by_its_marker_with_either() {
+    for (stopped, dead) in (1..=3).flat_map(|id| [(id, id % 3 + 1), (id, (id + 1) % 3 + 1)]) {
+        let mut cluster = settled(stopped);
+        stop(&mut cluster, &[(stopped, 0)]);
+        power_off(&mut cluster, dead);
+        cluster.start(stopped);
+        cluster.wait_for(1_500, |cluster| serves(cluster));
+        sell(&mut cluster, "second");
+    }
+}
