@@ -43,6 +43,10 @@ impl Run {
         let crash = |node, power, damage| Fault::Crash { node, power, damage };
         let (mut steps, mut stops) = (Vec::new(), Vec::new());
         let cuts_power = is_calm && self.world.rng.random();
+        if is_calm && !cuts_power && now % 6 == 1 {
+            let lasting = self.undo_a_restart([away, booted, other]);
+            return self.cues.push(now + lasting, Cue::Absence(Some(shard)));
+        }
         let lasting = if cuts_power || is_calm && now.is_multiple_of(3) {
             let (after, down) = (RECEIPTS + self.within(500 * MS), self.within(SECOND));
             let stop = (!cuts_power).then_some(after - RECEIPTS);
@@ -90,6 +94,27 @@ impl Run {
             self.cues.push(now + after, Cue::Strike(fault, lasting));
         }
         self.cues.push(now + lasting + rest, Cue::Absence(Some(shard)));
+    }
+
+    /// A node stops while `third` is cut off, and restarts by its marker while `holder` is. Then `third` is cut off again, and the
+    /// node boots on its disk as that was at the stop. Returns how long all that takes.
+    fn undo_a_restart(&mut self, [third, node, holder]: [NodeId; 3]) -> Micros {
+        let (now, stop_at) = (self.world.now, self.within(SECOND));
+        let (turn_at, apart, alone) = (stop_at + STOP, SECOND + self.within(SECOND), SECOND + self.within(2 * SECOND));
+        let isolate = |node| {
+            let others = self.world.nodes().filter(|&other| other != node).map(Host::Node).collect();
+            Fault::Cut { host: Host::Node(node), others, way: Way::Both, cut: Cut::Drop }
+        };
+        let steps = [
+            (0, Cue::Strike(isolate(third), turn_at)),
+            (stop_at, Cue::Stop(node, false, 10 * MS)),
+            (turn_at, Cue::Strike(isolate(holder), apart)),
+            (turn_at + apart, Cue::Strike(isolate(third), alone)),
+            (turn_at + apart, Cue::Strike(Fault::Crash { node, power: true, damage: Some(Damage::Old) }, 10 * MS)),
+        ];
+        self.pending += steps.len();
+        steps.into_iter().for_each(|(after, cue)| self.cues.push(now + after, cue));
+        turn_at + apart + alone
     }
 
     pub(super) fn stop(&mut self, node: NodeId, power: bool, lasting: Micros) {
