@@ -18,6 +18,7 @@ The verdicts are by reasoning, except where a story or a planted bug is named.
 
 A bond already was a recorded promise to ignore the third voter until a receipt is cancelled, and it already outlasted a restart. So a stop now enters one, and the next start decides: without the marker it uses the receipt, and with it it cancels the bond.
 A shard's last receipt is no longer a kind of its own, and the node has one way to stop. No format changed.
+The meta group logs the use of a bond's receipt, so a start by a last receipt no longer [asks for that separately](bugs/receipt-on-a-copy.md).
 
 ## The price
 
@@ -52,6 +53,26 @@ B would have to find the cancellation in a log that it has not applied, and "B's
 | The giver goes back to 0.4.1 | That honours a shard's bond. It would have the meta group cancel its own bond, unheard by the holder. So until `finalize` that replica voids the marker instead | `p1_before_finalize_a_meta_receipt_takes_the_place_of_the_marker` |
 
 The last row is the second option again, for a node of the meta group beside a silent peer. It goes when format 7 does.
+
+## Measured
+
+Three nodes and 12 shards on one busy host, in a debug build, with three runs of each. One node got SIGTERM and was started 0.5 s later. The second figure is from that start until `status` said that the cluster serves.
+
+| The third node | The marker | 0.4.1 stops in, and serves after | Now |
+|---|---|---|---|
+| Is up | Stays | 0.11 to 0.14 s, and 0.04 to 0.18 s | 0.14 to 0.18 s, and 0.11 to 0.16 s |
+| Is dead | Stays | 0.12 s, and 0.40 to 0.48 s | 0.13 to 0.14 s, and 0.40 to 0.48 s |
+| Is dead | Is lost | 0.14 s, and never (one run) | 0.14 to 0.15 s, and 0.77 to 1.30 s |
+
+In the last row the meta group first gives its third voter 0.5 s, and the shards then ask it. Beside a dead node, with or without the marker, it also served within 1.3 s when the holder ran 0.4.1, when the giver went back to that, and when it came from that by SIGUSR1.
+
+## What the seeds showed
+
+Orderly stops among the `rebooting` shape's random faults did not catch `stop_enters_no_bond` in 600 seeds. It takes five faults in the right order. With that order as one step of the shape, seed 18 catches it.
+
+That step made four seeds of about 1,500 wait for an operator whom the simulator did not send. The node had restarted by its marker, heard only by the third. Then its disk went back to the stop, and it rejoined by the receipt.
+No commit was at stake, but the third cannot know that, and declares the disk old when the two meet. The simulator had counted it as healed by then, and had spoiled or rebooted a second one.
+A folder that its node has left has [the same fate](old-disks.md#a-folder-that-was-left-behind), and the simulator now keeps the same account for both.
 
 ## What still waits
 

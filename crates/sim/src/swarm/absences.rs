@@ -122,7 +122,7 @@ impl Run {
             return self.pending -= 1;
         }
         self.world.give_receipts(node);
-        self.world.back_up(node);
+        self.world.back_up_at_stop(node);
         self.cues.push(self.world.now + STOP, Cue::Strike(Fault::Crash { node, power, damage: None }, lasting));
     }
 

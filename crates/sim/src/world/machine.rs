@@ -42,9 +42,11 @@ impl Damage {
 #[derive(Default)]
 pub(super) struct Copies {
     backup: Folder,
+    /// The backup is of the very folder that its receipts vouch for.
+    backup_has_receipts: bool,
     replaced: Folder,
     left: Option<(Folder, Tmpfs, Clock)>,
-    /// Once it has moved back: the groups that have found that out.
+    /// Once it has moved back, or gone back to such a backup: the groups that have found that out.
     superseded_in: Option<BTreeSet<GroupId>>,
     /// The folder has lost data, and the node has not caught up.
     pub bad: bool,
@@ -82,7 +84,10 @@ impl World {
         let replaced = replace(&mut copies.replaced, medium.folder.clone());
         match damage {
             Damage::Empty => medium.folder = Folder::default(),
-            Damage::Old => medium.folder = copies.backup.clone(),
+            Damage::Old => {
+                medium.folder = copies.backup.clone();
+                copies.superseded_in = copies.backup_has_receipts.then(BTreeSet::new).or(copies.superseded_in.take());
+            }
             Damage::LostLog => medium.folder.log = Default::default(),
             Damage::OldLog => medium.folder.log = copies.backup.log.clone(),
             Damage::LostStores => medium.folder.stores.clear(),
@@ -146,6 +151,13 @@ impl World {
     pub fn back_up(&mut self, node: NodeId) {
         let server = self.server(node);
         server.copies.backup = server.disk.medium().folder.clone();
+        server.copies.backup_has_receipts = false;
+    }
+
+    /// Like a folder that was left, it can rejoin by one peer, while only the other has heard of a later start.
+    pub fn back_up_at_stop(&mut self, node: NodeId) {
+        self.back_up(node);
+        self.server(node).copies.backup_has_receipts = true;
     }
 
     /// One of a running node's stores goes bad.
