@@ -229,6 +229,7 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 - [seeds-under-stricter-judges](seeds-under-stricter-judges.md): What new seeds found once the judges excused less.
 - [cost-of-format-8](cost-of-format-8.md): The sale night before and after the fixes of format 8.
 - [where-the-time-goes](where-the-time-goes.md): The sale night at full size beside its limit, by phase, step and machine.
+- [a-thousand-machines](a-thousand-machines.md): 1,005 nodes on 471 machines, where the nodes held and the clients collapsed.
 - [roofline](roofline.md): A transaction's processor time, its floor, and what each small change gained.
 - [fewer-packets](fewer-packets.md): A transaction's packets by kind, and why none of the cuts was kept.
 - [protocol-prototypes](protocol-prototypes.md): Five prototypes that remove work from the protocol, none of which saved processor time.

@@ -4,3 +4,42 @@
 One machine cannot answer: 950 processes there never served, for want of cores.
 
 **A thousand machines could not be had.** The pool lent 500 at most, so most of them ran two or three nodes, with a core for each.
+An earlier build has [served on 613](fleet-3.md#613-machines-of-one-core).
+
+**The nodes came through all of it, and the clients did not.** A client whose machine fell behind opened connections until nothing else got through. So no night here passed.
+
+## Method
+
+e10d2482 with TLS. 1,002 nodes had `--cores 1` and a shard each, on 468 machines in three zones. The meta group had three machines of 8 cores, and the coordinators 28. There were 10 million accounts and 400 hot buyers.
+The hosts were busy: some coordinators' machines lost half of their cores. One storage machine's network failed by itself during the first night. It took 365 core-hours. Every run is listed, and pairs are the checkout's p50 / p99 in ms.
+
+| Run | Result |
+|---|---|
+| `init` | 5.6 s |
+| `status` | **21 s,** all of it the command's own processor time |
+| 50,000 a second from 224 coordinators, for 35 s, with cuts | **934,793 refused,** which is 53%. Two live leases were lost. The audit passed, and the slowest handoff took 5.0 s |
+| 20,000 a second from 84, with cuts | **About 10% refused,** and three machines had collapsed. It had not ended 90 s after its time, so I stopped it before its audit |
+| 15,000 a second from 66, without the six most starved machines, for 125 s: | |
+| Seconds 0-28, calm | About 33 / 120, and over a second for three of them. None refused |
+| 28: the meta leader is killed, and returns 10 s later | Each second had at least 80% of the usual commits. From 35 one coordinators' machine collapsed, and stayed so |
+| About 58-83: a zone of 335 nodes is cut off | The p50 was 70-190. The refusals stayed at that one machine's share |
+| 97: every node is killed, and started 2 s later | Commits resumed at 102. **Then all 22 coordinators' machines collapsed,** for about 50 s. 4,874 leases were lost in the whole night |
+| Its audit | **247 violations.** The 20 that were shown are locks still held 7 s after the coordinators had finished. None was left a minute later. The report hid the rest, so I cannot rule out a wrong row. It now counts such locks as one |
+
+The last night's collapse also reached the nodes, whose median machine resent 1,000 segments a second. I do not know whether those locks' holders were still sending heartbeats.
+
+## What grows with the number of nodes
+
+| What | Seen |
+|---|---|
+| A client's redials | A collapsed machine went from 3 resent segments a second to 9,000, and opened 1.1 million connections in six minutes. It was still flooded a minute after its load had ended |
+| `status` | As above |
+| The chance that a meta replica is replaced | Two of them moved from 8 cores to one, as slow last followers, and the oracle then led there |
+| Changes of leader | About seven a second because a node looked slow, even with no load |
+
+The meta leader needed 2.1 to 2.4 cores, of which its reactor had about a third of one.
+
+## A rehearsal
+
+On 183 machines, at 12,000 a second from 36 coordinators, a restart of everything cost 5 s and 23 leases. No client collapsed, and the audit passed.
+Killing the meta leader stopped that cluster for 10 s. My script judged who led by a log that also held earlier clusters, so it probably killed two of the three. I did not keep those logs.

@@ -15,8 +15,11 @@ impl Leader {
         self.say("auditing");
         let began = self.clock.now();
         if self.when_unlocked(PREFIX.into(), began + FREED_WITHIN).await?.is_none() {
-            for lock in self.locks(PREFIX.into(), 5).await? {
-                self.violation(format!("{} is still locked by {}", lock.key.escape_ascii(), lock.holder));
+            // As one violation, since only the first few are shown and a lost row matters more.
+            let locks = self.locks(PREFIX.into(), 5).await?;
+            if let [lock, others @ ..] = locks.as_slice() {
+                let (key, more) = (lock.key.escape_ascii(), others.len());
+                self.violation(format!("{key} is still locked by {}, and at least {more} more keys are", lock.holder));
             }
         }
         let mut found = Findings { books: opening, ..Findings::default() };
