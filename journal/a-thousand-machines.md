@@ -33,7 +33,7 @@ The last night's collapse also reached the nodes, whose median machine resent 1,
 | What | Seen |
 |---|---|
 | A client's redials | A collapsed machine went from 3 resent segments a second to 9,000, and opened 1.1 million connections in six minutes. It was still flooded a minute after its load had ended |
-| `status` | As above |
+| `status` | It searched all nodes for each group's leader, once for each node. It now finds the leaders once, which I have not timed at this size |
 | The chance that a meta replica is replaced | Two of them moved from 8 cores to one, as slow last followers, and the oracle then led there |
 | Changes of leader | About seven a second because a node looked slow, even with no load |
 

@@ -27,6 +27,8 @@ pub struct Survey {
     /// This command's own certificate.
     pub credential: Option<Arc<Credential>>,
     sessions: BTreeMap<NodeId, Session>,
+    /// With its term.
+    leaders: BTreeMap<GroupId, (u64, NodeId)>,
 }
 
 /// Why a node that runs can count as down.
@@ -107,7 +109,14 @@ impl Survey {
         let splitting = map.planned();
         let replicas = nodes.values().flatten().flat_map(|status: &NodeStatus| &status.replicas);
         map.layout += u32::from(replicas.map(|replica| Some(replica.group)).any(|group| group == splitting));
-        Ok(Survey { map, splitting, nodes, credential: dialler.tls.as_ref().map(Tls::own), sessions })
+        let mut leaders = BTreeMap::new();
+        for (&node, status) in &nodes {
+            for replica in status.iter().flat_map(|it| &it.replicas).filter(|it| it.role == Role::Leader) {
+                let last: &mut (u64, NodeId) = leaders.entry(replica.group).or_default();
+                *last = (replica.term, node).max(*last);
+            }
+        }
+        Ok(Survey { map, splitting, nodes, credential: dialler.tls.as_ref().map(Tls::own), sessions, leaders })
     }
 
     pub fn replica(&self, node: NodeId, group: GroupId) -> Option<&ReplicaStatus> {
@@ -129,8 +138,8 @@ impl Survey {
 
     /// Of the nodes that say they lead the group, the one elected last.
     pub fn leader(&self, group: GroupId) -> Option<(NodeId, &ReplicaStatus)> {
-        let replicas = self.nodes.keys().filter_map(|&node| Some((node, self.replica(node, group)?)));
-        replicas.filter(|(_, replica)| replica.role == Role::Leader).max_by_key(|(_, replica)| replica.term)
+        let &(_, node) = self.leaders.get(&group)?;
+        Some((node, self.replica(node, group)?))
     }
 
     pub fn credential_of(&self, node: NodeId) -> Option<&Credential> {
@@ -248,7 +257,8 @@ mod tests {
         let called_off = Move { group: leasehold_proto::META, from: 3, to: 3, epoch: 1 };
         map.moves = vec![Move { group: 0, from: 1, to: 4, epoch: 1 }, called_off];
         let nodes = (1..=4).map(|node| (node, Err(Absence::Down(String::new())))).collect();
-        let mut survey = Survey { splitting: map.planned(), map, nodes, credential: None, sessions: BTreeMap::new() };
+        let (sessions, leaders) = Default::default();
+        let mut survey = Survey { splitting: map.planned(), map, nodes, credential: None, sessions, leaders };
         let health = json!(Health::of(&mut survey));
         assert_eq!(health["moves"], json!([{ "shard": 0, "from": "n1:1", "to": "n4:1" }]));
         assert_eq!(health["split"], json!({ "shard": 1, "child": 2 }));
