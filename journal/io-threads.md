@@ -98,7 +98,7 @@ The *small* shape has four cores pinned to each node, TLS, 6 shards and 400 clie
 
 So four cores carry about 1.7 times as much, and use more CPU for it. Three things are worse:
 
-- **The large shape at 100,000.** The threads had come in, although one thread is enough for 20 clients. So a first reactor without shards now keeps the sockets of up to 64 clients, which is where 0.4.1 gave up its front reactor. **I have not timed that rule at this rate.** Without threads, `checkout --clients 640` did 92,200 and 98,700 a second against 0.4.1's 91,100 and 96,400.
+- **The large shape at 100,000.** The threads had come in, although one thread is enough for 20 clients. So a first reactor without shards now keeps the sockets of up to 64 clients, which is where 0.4.1 gave up its front reactor. [That cured it](a-nodes-wake-ups.md#where-the-extra-time-was). Without threads, `checkout --clients 640` did 92,200 and 98,700 a second against 0.4.1's 91,100 and 96,400.
 - **`hot-row` on a large node,** by 13% here. The series before had 2,680, 2,556 and 2,418 against 2,761, 3,131 and 2,362. No thread is in use there, and I have not found the cause.
 - **One thread at its very limit.** With no I/O thread the small shape had 48 / 161 at 18,000/s, where 0.4.1 had 20 / 65 in the first series. Two pinned cores at 11,000/s had 7.8 / 13 against 7.1 / 12. One run each.
 

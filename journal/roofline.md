@@ -137,7 +137,7 @@ The night of the profile above, for 8 s, with the three builds in turn, on 16 co
 
 By the medians the profile saves 7% of the nodes' time and 10% of the clients', though the nodes lost the first pair. It was trained on the same busy machine, where most of its night was refused. [Earlier](night-tail.md#the-closed-loops-and-the-compiler) it saved 11-18%.
 
-The new nodes take a quarter to a third more than 0.4.1's here, with shorter waits. The shards' instructions are about the same. The likely causes are the I/O threads' wake-ups and shorter rounds, since a build that falls behind batches more. I did not separate them.
+The new nodes take a quarter to a third more than 0.4.1's here, with shorter waits. The shards' instructions are about the same. The likely causes are the I/O threads' wake-ups and shorter rounds, since a build that falls behind batches more. [They are](a-nodes-wake-ups.md#where-the-extra-time-was).
 These figures are not comparable with 201 and 108, which had twenty coordinators and the hot sale.
 
 ## What I got wrong
