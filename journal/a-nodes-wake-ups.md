@@ -45,8 +45,10 @@ Two threads that are each under half busy both sleep and wake after every round.
 | Its turns | 4.4, 3.9, 5.0, 2.8 | 3.0, 3.3\*, 2.7\*, 2.0 |
 | 7,000/s, side by side | 14 / 115, 82 / 151 | 20 / 103, 78 / 196 |
 | Its µs | 292, 298 | 259, 299 |
+| 11,000/s, in turn and alone, where both use two | 14 / 68, 9.3 / 23, 9.8 / 17 | 11 / 27, 10 / 53, 12 / 26 |
+| Its µs | 234, 211, 215 | 208, 218, 212 |
 
-\* With the stand-in below, which changes nothing. These clients had an operator's certificate, so each call was audited. The machine's own host took much time in the last pair of each row, and at 7,000 that filled the one thread.
+\* With the stand-in below, which changes nothing. In the pairs that ran side by side the clients had an operator's certificate, so each call was audited. The machine's own host took much time in the last pair of both, and at 7,000 that filled the one thread.
 
 ## A cold shard
 
