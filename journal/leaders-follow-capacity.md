@@ -87,7 +87,7 @@ What remains is the half second that it takes to see a queue, on top of an elect
 | Seen | Now |
 |---|---|
 | The meta group went back to a returned zone to even the counts, and 12,500 buyers were refused | It never moves for that. Shards make way |
-| Its nodes led up to three shards, which slow leaders had given them | They count as very full |
+| Its nodes led up to three shards, which slow leaders had given them | With over 64 nodes they count as very full |
 | Of 33 replacements of a last follower, two went to the meta group's nodes, and four to nodes that lost another replica as slow | Only to a node no slower than the median |
 
 I did not test the last. Those moves began five seconds into the cut, after the first refusals.

@@ -1,6 +1,6 @@
 //! [Reports](leasehold_meta::usage) the node's disk and load to the planner.
 
-use super::health::{Delay, is_reserved};
+use super::health::Delay;
 use super::io::Io;
 use super::transport::message::Part;
 use super::{GREETING, Node};
@@ -57,7 +57,7 @@ impl Node {
         let delay = |id| if id == *own { health.vitals.delay() } else { transport.delay_of(*now, id) };
         let is_there = |&id: &NodeId| id == *own || transport.has_worked(*now, id, now.saturating_sub(2 * GREETING));
         let mut nodes = Vec::from_iter(map.nodes.iter().map(|node| node.id).filter(is_there));
-        nodes.retain(|&id| !is_reserved(map, id));
+        nodes.retain(|&id| !map.is_reserved(id));
         nodes.sort_by_cached_key(|&id| delay(id));
         // One that is only less slow would be the next to be replaced.
         let usual = nodes.get(nodes.len() / 2).map_or(Delay::MAX, |&id| delay(id));

@@ -60,11 +60,28 @@ fn a_lost_zone_beside_a_slow_node_refuses_nobody() {
     assert!(night.percentile(99, 8..13) <= 100, "{night}");
 }
 
-/// An open bug: journal/one-ranking.md.
+#[test]
+fn near_capacity_a_node_leads_again_once_its_host_lets_it() {
+    let night = play(Night { rate: 90_000, secs: 30, ..Night::small_fleet() }.with_busy_hosts(4, 18));
+    let is_idle = |second: usize, node: usize| {
+        night.led[second][node] == 0 && night.stolen_percent[second - 2..=second].iter().all(|it| it[node] < 40)
+    };
+    let idle: usize = (3..29).map(|second| (0..12).filter(|&node| is_idle(second, node)).count()).sum();
+    assert!(idle <= 8, "nodes that were well led nothing for {idle} s: {night}");
+}
+
+#[test]
+fn a_slower_processor_delays_nobody_for_long_and_nor_does_a_full_host_beside_a_lost_zone() {
+    for seed in [3, 15] {
+        assert_eq!(run(seed, Shape::Straggling, false).findings.violations, [], "seed {seed}");
+    }
+}
+
+/// An open bug: journal/leaders-follow-capacity.md.
 #[test]
 #[should_panic(expected = "checkouts late")]
 fn drawn_nights_refuse_and_delay_nobody_and_change_no_leader_needlessly() {
-    for seed in [3, 15, 6] {
+    for seed in [6, 21, 23] {
         assert_eq!(run(seed, Shape::Straggling, false).findings.violations, [], "seed {seed}");
     }
 }

@@ -5,7 +5,6 @@
 //! So their heirs are spread evenly without a word between them. It needs only the greetings, and each peer's delay.
 
 use super::Delay;
-use crate::oracle_client::FEW_NODES;
 use leasehold_machine::timing::ELECTION_TIMEOUT;
 use leasehold_proto::{ClusterMap, GroupId, META, NodeId};
 use rustc_hash::FxHashMap;
@@ -16,13 +15,8 @@ const TRIFLE: u64 = 20;
 /// The search for room goes this far, so that a census of a large cluster stays cheap.
 const MOST_REACHED: usize = 16;
 
-/// A [reserved](is_reserved) node counts as leading so many times the even share.
+/// A [reserved](ClusterMap::is_reserved) node counts as leading so many times the even share.
 const RESERVATION: usize = 4;
-
-/// Every transaction waits for the meta group's nodes. In a large cluster that can spare them, they lead a shard only in need.
-pub fn is_reserved(map: &ClusterMap, node: NodeId) -> bool {
-    map.nodes.len() > FEW_NODES && map.handicap(node, map.shards.len()) > 0
-}
 
 /// How much of its reactor's work a group is.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -75,7 +69,7 @@ impl Census {
         if leads != self.leads {
             (self.leads, self.changed_at) = (leads, now);
         }
-        self.is_crowded = map.is_crowded(own, leader) || is_reserved(map, own);
+        self.is_crowded = map.is_crowded(own, leader) || map.is_reserved(own);
         let is_here = |id| map.site(id) == map.site(own);
         leaders.retain(|&(id, _)| is_here(id));
         // Node by node, so that the groups of one node are spread too.
@@ -126,8 +120,11 @@ impl Census {
 
     /// As a candidate for `group`. Shards keep off the meta group's nodes where the others have room.
     pub fn leads(&self, map: &ClusterMap, node: NodeId, group: GroupId) -> usize {
-        let handicap = if group == META { 0 } else { map.handicap(node, map.shards.len()) };
-        let handicap = if is_reserved(map, node) { RESERVATION * handicap } else { handicap };
+        let handicap = match group {
+            META => 0,
+            _ if map.is_reserved(node) => RESERVATION * map.shards.len().div_ceil(map.nodes.len()),
+            _ => map.handicap(node, map.shards.len()),
+        };
         let promised = || self.promised.iter().filter(|it| *it.0 != group).map(|it| it.1);
         let (gives, gets) =
             (promised().filter(|it| it.0 == node).count(), promised().filter(|it| it.1 == node).count());

@@ -18,7 +18,7 @@ mod ranking;
 mod strain;
 mod vitals;
 
-pub(super) use census::{Census, Load, is_reserved};
+pub(super) use census::{Census, Load};
 pub(super) use penalty::{Failure, Penalty, Rest};
 pub(super) use ranking::{Candidate, Readiness, Reason, Term, View, heir, successor};
 pub(super) use strain::Strain;

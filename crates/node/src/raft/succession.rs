@@ -4,8 +4,7 @@ use super::Action;
 use super::Consensus;
 use super::followers::Follower;
 use crate::health::{
-    Candidate, Delay, Failure, LONG_QUEUE, Load, Penalty, Readiness, Reason, Rest, Strain, Term, View, heir,
-    is_reserved, successor,
+    Candidate, Delay, Failure, LONG_QUEUE, Load, Penalty, Readiness, Reason, Rest, Strain, Term, View, heir, successor,
 };
 use crate::io::Io;
 use leasehold_machine::timing::{DOUBT, ELECTION_TIMEOUT, MS};
@@ -228,7 +227,7 @@ impl Consensus {
                 present: io.transport.delay_of(io.now, id),
                 strain: self.heeded(follower.last_ack.strain.0),
                 replicas: (listed.len() * io.map.shards.len()).div_ceil(io.map.nodes.len()),
-                is_reserved: self.group != META && is_reserved(&io.map, id),
+                is_reserved: self.group != META && io.map.is_reserved(id),
                 penalty: follower.last_ack.penalty,
                 // The census may be a second old.
                 leads: io.health.census.leads(&io.map, id, self.group).max(told),
