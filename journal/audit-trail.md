@@ -29,7 +29,7 @@ What is left: an operator who reads one row among thousands of others in a secon
 ## Refusals that no node saw
 
 My first version missed the plainest case. `leasehold put` under a read-only certificate left no line, because the Rust client refuses that by itself. Sending the call anyway would bring back [unknown outcomes](access.md#where-it-is-checked).
-So the client reports the reason in the background, and `close` waits for that. A hostile client need not report, but then it has to send the call, which is refused and recorded.
+So the client reports the reason. At first only `close` waited for that, and `watch`, which exits without it, lost its line in half the runs under load. Now the refused call waits, for up to a second. A hostile client need not report, but then it has to send the call, which is refused and recorded.
 
 rustls forgets a certificate that it refuses, so each connection has a verifier of its own that keeps it. Its name is only a claim, and such callers share one summary.
 

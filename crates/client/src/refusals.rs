@@ -6,6 +6,7 @@ use leasehold_proto::{META, Request};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::sync::Semaphore;
+use tokio::task::JoinHandle;
 
 /// Further refusals go unreported.
 const AT_ONCE: u32 = 1_024;
@@ -34,30 +35,27 @@ impl Client {
             return Ok(());
         }
         let why = format!("{command} needs an operator's certificate");
-        self.report(&why);
-        self.reports().flush().await;
+        if let Some(report) = self.report(&why) {
+            _ = report.await;
+        }
         Err(Error::Forbidden(why))
     }
 
-    /// Not for a gateway's application. The gateway has a trail of its own, and no limits.
+    /// Await the result if you can, since the refusal may end the process.
+    /// Not for a gateway's application: the gateway has a trail of its own, and no limits.
     #[inline]
-    pub(crate) fn report_if_refused<T>(&self, result: &Result<T>) {
-        if let (Err(Error::Forbidden(why)), Some(_)) = (result, &self.permissions)
-            && self.pool().drivers[0].dialer.permissions().is_some()
-        {
-            self.report(why);
-        }
+    pub(crate) fn report_if_refused<T>(&self, result: &Result<T>) -> Option<JoinHandle<()>> {
+        let (Err(Error::Forbidden(why)), Some(_)) = (result, &self.permissions) else { return None };
+        self.pool().drivers[0].dialer.permissions().and_then(|_| self.report(why))
     }
 
-    fn report(&self, why: &str) {
-        let Some(permit) = self.reports().0.clone().try_acquire_owned().ok().filter(|_| self.map().has(8)) else {
-            return;
-        };
+    fn report(&self, why: &str) -> Option<JoinHandle<()>> {
+        let permit = self.reports().0.clone().try_acquire_owned().ok().filter(|_| self.map().has(8))?;
         // Without limits it neither refuses this call, nor reports its refusal.
         let (client, request) = (self.limited_to(&Arc::default()), Request::Refused(New(why.into())));
-        self.pool().drivers[0].threads.work.spawn(async move {
+        Some(self.pool().drivers[0].threads.work.spawn(async move {
             _ = tokio::time::timeout(PATIENCE, client.call_leader(META, request)).await;
             drop(permit);
-        });
+        }))
     }
 }

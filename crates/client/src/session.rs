@@ -78,8 +78,10 @@ impl Session {
         std::mem::forget(running);
         self.has_posted = false.into();
         self.trace.waited = waited;
-        self.client.report_if_refused(&result);
         self.trace.end_call(span, result.as_ref().err());
+        if let Some(report) = self.client.report_if_refused(&result) {
+            _ = report.await;
+        }
         result
     }
 
