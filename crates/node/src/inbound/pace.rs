@@ -4,6 +4,7 @@
 //! served in as much time. And unlike the first one's wait, this falls as soon as newcomers are turned away.
 
 use leasehold_machine::timing::MS;
+use leasehold_proto::tolerance::BURST;
 
 const PERIOD: u64 = 250 * MS;
 /// They outlast any stall whose calls are still served.
@@ -22,9 +23,12 @@ impl Pace {
     }
 
     /// For a line whose first has waited for `wait`. That bounds it, since a node that was idle has yet to show its pace.
-    pub fn pile(&self, now: u64, len: usize, wait: u64) -> u64 {
+    pub fn pile(&mut self, now: u64, len: usize, wait: u64) -> u64 {
         if len == 0 {
             return 0;
+        } else if wait >= BURST {
+            // That is no stall. A flood's first pace is too high, since its commits had yet to come.
+            self.periods.iter_mut().filter(|(period, _)| period + 2 < now / PERIOD).for_each(|it| it.1 = 0);
         }
         let latest = self.periods.iter().filter(|(period, _)| period + PERIODS as u64 > now / PERIOD);
         (len as u64 * PERIOD / latest.map(|&(_, count)| count).fold(1, u64::max)).min(3 * wait)
@@ -34,6 +38,14 @@ impl Pace {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_line_whose_first_are_refused_goes_by_its_present_pace() {
+        let mut pace = Pace::default();
+        (0..2_000).chain((500..750).map(|n| 4 * n)).for_each(|ms| pace.served(ms * MS));
+        let piles = [2_900, 3_000, 2_900].map(|wait| pace.pile(3_000 * MS, 1_260, wait * MS) / MS);
+        assert_eq!(piles, [1_260, 5_000, 5_000]);
+    }
 
     #[test]
     fn a_flood_shows_before_anybody_has_waited_long_and_a_stall_is_none() {
