@@ -152,3 +152,6 @@ So it no longer lengthens the collapse, but a client that is this starved still 
 My guess, not traced, is that the holder's task then waits in the application's own runtime, behind tens of thousands of new ones. No gate in the coordinator can reorder that.
 
 The original burst, once, at a load of about 90: the row made 272 commits a second before the burst, and no fewer than 213 during and after it. So it does not collapse there, and cannot make 600 either.
+
+Once more, with [work refused as it comes](refused-as-it-comes.md), at a load of 60 to 90: the row made 195 to 343 commits a second for the 45 s after the burst, with 6,000 in line. Before the burst it made 296 of the 300 that were asked, with nine waiting.
+So a handoff took about 3.5 ms, against 1.5 at high priority, and the line neither collapsed nor drained. What stands in the way is the handoff's chain of wake-ups and its sync, and no rule of overload. Only a grant before the commit is durable would shorten that.
