@@ -10,15 +10,17 @@
 //! the next dial races it too.
 //!
 //! TCP repeats a connection's first packet only after a second, or longer. Under [`Pressure`] the heartbeats' do not wait for that.
+//! All of this is within the client's one [budget](crate::redials).
 
 use crate::causes::dial_error;
+use crate::redials::{Past, Redials};
 use crate::socket::{Backoff, Handover, Socket};
 use crate::trust::Trust;
 use crate::{ClientBuilder, Error, Result};
 use leasehold_net::{Credential, Names, Routes, TLS_VARIABLE, Tls, explain, most_telling, withdrawn};
 use leasehold_proto::limits::MAX_NAME_BYTES;
 use leasehold_proto::wire::{self, Hello, Lane, Purpose, Refusal, STALL};
-use leasehold_proto::{Call, ClusterMap, GroupId, Notice, Permissions, Request, Response};
+use leasehold_proto::{Call, ClusterMap, GroupId, NodeId, Notice, Permissions, Request, Response};
 use parking_lot::Mutex;
 use socket2::TcpKeepalive;
 use std::io;
@@ -59,6 +61,7 @@ pub(crate) struct Dialer {
     /// When any connection last brought data, if only a part of a frame.
     pub data_at: Mutex<Instant>,
     pub pressure: Pressure,
+    pub redials: Arc<Redials>,
 }
 
 /// Lasts while a lease is running out for want of answers, and so cannot wait for TCP's back-off.
@@ -97,7 +100,7 @@ impl Dialer {
             .map(Tls::load)
             .transpose()
             .map_err(|error| Error::Invalid(error.to_string()))?;
-        let (names, slow, pressure) = Default::default();
+        let (names, slow, pressure, redials) = Default::default();
         let data_at = Mutex::new(Instant::now());
         Ok(Dialer {
             routes,
@@ -108,6 +111,7 @@ impl Dialer {
             slow,
             data_at,
             pressure,
+            redials,
         })
     }
 
@@ -142,14 +146,19 @@ impl Dialer {
                 Hello { purpose: self.purpose, name: self.name.clone(), ..hello.clone() },
             )
         };
-        match (race().await, &self.trust) {
+        let outcome = match (race().await, &self.trust) {
             (Err(error), Some(trust))
                 if matches!(Refusal::of(&error), Some(Refusal::Certificate(_))) && trust.look_after_refusal() =>
             {
                 race().await
             }
             (outcome, _) => outcome,
+        };
+        if let Some(link) = link_of(&hello) {
+            let has_timed_out = outcome.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::TimedOut);
+            self.redials.note(link, if has_timed_out { Past::TimedOut } else { Past::Worked });
         }
+        outcome
     }
 
     /// Returns once the certificate of a connection's node is no longer accepted.
@@ -174,7 +183,8 @@ impl Dialer {
         loop {
             if due && let Some(target) = untried.pop() {
                 let tls = self.trust.as_ref().map(|trust| trust.tls.clone());
-                let attempt = attempt(self.slow.clone(), target, tls, hello.clone(), self.pressure.clone());
+                let attempt =
+                    attempt(self.slow.clone(), target, tls, hello.clone(), self.pressure.clone(), self.redials.clone());
                 attempts.spawn(async move { Ok((target, attempt.await?)) });
                 due = false;
             }
@@ -223,6 +233,11 @@ pub(crate) fn stalled(_: Elapsed) -> io::Error {
     io::ErrorKind::TimedOut.into()
 }
 
+/// A single call has none.
+fn link_of(hello: &Hello) -> Option<(NodeId, Lane)> {
+    hello.callee.as_ref().map(|(node, _)| (*node, hello.lane))
+}
+
 /// Leaves in `slow` the oldest attempt that is still running.
 async fn attempt(
     slow: Arc<Mutex<Vec<Attempt>>>,
@@ -230,11 +245,20 @@ async fn attempt(
     tls: Option<Tls>,
     hello: Hello,
     pressure: Pressure,
+    redials: Arc<Redials>,
 ) -> io::Result<Connection> {
-    slow.lock().retain(|it| it.began.elapsed() < SLOW_ATTEMPT);
+    let began = Instant::now();
+    slow.lock().retain(|it| began < it.began + SLOW_ATTEMPT);
     let mut earlier = slow.lock().extract_if(.., |it| it.target == target && it.hello == hello).next();
-    let task = AbortOnDropHandle::new(tokio::spawn(connect(target, tls, hello.clone(), pressure)));
-    let mut own = Attempt { target, hello, began: Instant::now(), task };
+    let (lane, own_hello) = (hello.lane, hello.clone());
+    let task = AbortOnDropHandle::new(tokio::spawn(async move {
+        redials.pay(link_of(&own_hello).map_or(Past::Untried, |link| redials.past(link))).await;
+        let paid_at = Instant::now();
+        let outcome = connect(target, tls, own_hello, || pressure.is_on(lane) && redials.may_knock()).await;
+        redials.ended(paid_at.elapsed(), outcome.is_ok());
+        outcome
+    }));
+    let mut own = Attempt { target, hello, began, task };
     loop {
         tokio::select! {
             outcome = &mut own.task => return outcome?,
@@ -275,8 +299,13 @@ async fn knock<S: Send + 'static, F: Future<Output = io::Result<S>> + Send + 'st
     }
 }
 
-async fn connect(target: SocketAddr, tls: Option<Tls>, hello: Hello, pressure: Pressure) -> io::Result<Connection> {
-    let socket = knock(|| TcpStream::connect(target), || pressure.is_on(hello.lane)).await?;
+async fn connect(
+    target: SocketAddr,
+    tls: Option<Tls>,
+    hello: Hello,
+    is_pressed: impl Fn() -> bool,
+) -> io::Result<Connection> {
+    let socket = knock(|| TcpStream::connect(target), is_pressed).await?;
     let backoff = Backoff::of(&socket);
     socket.set_nodelay(true)?;
     socket2::SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(PROBE).with_interval(PROBE))?;
@@ -394,7 +423,7 @@ mod tests {
     #[tokio::test]
     async fn a_connection_that_only_waits_is_probed() {
         let node = node(None).await;
-        let _waiting = connect(node, None, Hello::new(0, None, Lane::Work), Pressure::default()).await.unwrap();
+        let _waiting = connect(node, None, Hello::new(0, None, Lane::Work), || false).await.unwrap();
         let is_probed = |line: &str| {
             let fields = Vec::from_iter(line.split_whitespace());
             fields[2].ends_with(&format!(":{:04X}", node.port())) && fields[3] == "01" && fields[5].starts_with("02:")

@@ -28,6 +28,7 @@ mod load;
 mod past;
 mod pool;
 mod portions;
+mod redials;
 mod refusals;
 mod run;
 mod runtime;

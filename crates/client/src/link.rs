@@ -175,6 +175,7 @@ async fn exchange(
     let (backoff, (frames, writer)) = (connection.0.backoff, connection);
     // Another lane that shares the connection must hear of its end.
     let is_stuck = || driver.dialer.pressure.is_on(id.1) && backoff.has_begun() && !outbox.lock().is_shared;
+    let is_stuck = || is_stuck() && driver.dialer.redials.may_hang_up();
     tokio::select! {
         biased;
         ended = read(&driver, id, frames) => ended,
