@@ -183,6 +183,7 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 
 ## Connections and certificates
 
+- [one-budget-for-dials](one-budget-for-dials.md): Why a starved client redialled for ever, and what bounds that.
 - [connections](connections.md): A connection is judged by who answers it.
 - [access](access.md): A transaction's id carries its certificate's prefixes.
 - [audit-trail](audit-trail.md): A flood is summed up by kind, so the trail drops no act.

@@ -34,11 +34,27 @@ Each row adds to the one above. The figures are those refused, and in brackets t
 | Early renewals | 0 (0-1) | 0 | 0 | 1,183-2,356, once new work also yielded to unread input |
 | The outlook, by the best pace | 0 (0-2) | 0 | 0 | 730-5,091 |
 | Refused as it comes | 0 (0-2) | 0-25 | 0 | 2,190-5,366 |
-@FINAL@
+| The rest, and a new ranking of leaders | 0 | 0 | 0, in two seeds | 928-5,540 |
+
+**The last column's collapses are the simulator's.** Each waiting lock's heartbeat costs a lookup of its verdict, and a step takes 512 of those. At 60 times their cost that is a round of 0.2 s, which deposes leaders.
+With a step of 9, as the scale asks, four seeds made 5,487-5,633 checkouts and changed no leader. That is 9% more than before. The simulator's step is still unscaled.
 
 The window's change shows in no simulated night, since the simulator's hosts do not delay their networks. Its only test is a model, in which a round trip of 80 to 400 ms holds back less than one period's calls. **It has not run on a fleet.**
 
-@BOX@
+## A true overload
+
+On a quiet machine, in turn with 0.4.1. The new build had the window that grew by what it had held back, and kept its best pace throughout. It was not run again after those two changes.
+
+| Commits a second in the burst | 0.4.1 | New |
+|---|---|---|
+| `scripts/overload 0-2 3-15 80000 22` | 18,866, 19,852, 27,729 | 17,255, 21,688, 21,750 |
+| `scripts/saturate clients 20 200 8000` | 1,265, 1,292, 1,275 | 1,537, 1,561, 1,559 |
+| `scripts/saturate nodes 40 200 13000` | 541, 2,161, 543 | **333, 334, 344** |
+
+No lease was lost. In the first, checkouts from just before the burst had a p99 of 0.3-1.5 s, against 3.6-4.6. Over the whole night 0.4.1 still committed more, since it went on for seconds after the burst.
+With the present window, side by side on a busy machine, the last made 862, against 727 for 0.4.1 and 309 before these changes. Alone it made 2,439. The 862 had not recovered 10 s after the burst, and 0.4.1 had.
+
+`scripts/stall` stops real nodes as the simulator's scenes do. A quiet machine was not free, so it has no figures yet.
 
 ## What failed
 
@@ -55,6 +71,6 @@ I expected the tolerance for growth to be the main cause, since most refusals ca
 ## What it costs, and what is left
 
 - **A real overload starts worse.** It cannot be told from a stall for 1.3 to 3 s, and those that were admitted meanwhile wait for seconds.
-- **A waiting lock costs a lookup each second,** since its heartbeat asks for its verdict. The simulator takes 512 of those in a step at 60 times their cost, which may be why a flood deposes leaders there. I did not confirm that.
+- **A waiting lock costs a lookup each second,** since its heartbeat asks for its verdict.
 - **Saturated links between nodes still collapse in some runs, as in 0.4.1.** In a run that did not, the leaders' sockets to their followers held about 1 MB each, or most of a second. Locks are small and their commits follow a second later, so the window grows and is lifted before they come. That is a guess from the sockets' lengths.
 - The coordinator's own window, and the node's four tests of a full link, are still apart. The rule for late locks and the flush are gone, but the code has grown.
