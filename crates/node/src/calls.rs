@@ -202,11 +202,11 @@ impl Node {
     }
 
     pub(super) fn grant_reservations(&mut self) {
-        while let Some((group, to)) = self.io.reservations.next(self.io.now) {
+        while let Some((group, to, response)) = self.io.reservations.next(self.io.now) {
             match self.replicas.get_mut(&group).filter(|replica| replica.raft.is_leader()) {
                 Some(replica) => {
                     let header = (group, replica.exec.term_and_clock(&self.io, &replica.raft));
-                    replica.exec.flow_control.reply(&mut self.io, to, header, Response::Reserved);
+                    replica.exec.flow_control.reply(&mut self.io, to, header, response);
                 }
                 None => self.io.reservations.give_back(to),
             }

@@ -5,14 +5,16 @@
 //! Hundreds of connections that each send a megabyte fill the leader's link, and its heartbeats are then lost or late.
 //! So a coordinator reserves room for a large call, keeps the call until it has it, and gives the room back once it has
 //! the answer. A read, whose size only the leader knows, takes its room when it is answered. Coordinators take turns.
+//! A page of the feed waits here for its turn: it is dear to make, and would hold its room for as long as that took.
 //!
 //! A handoff waits for the entries that are ahead of it in the log. So the room is what the link carries in a short time,
-//! down to one call, and a read's page is cut to fit.
+//! down to one call, and a read's page is cut to fit. A leader that stalls looks like a full link, so the room never falls below
+//! what the link carries in that time anyway, for the log of small calls.
 
 use leasehold_machine::contract::{Caller, ReplyTo};
 use leasehold_machine::timing::MS;
 use leasehold_proto::limits::CHUNK_BYTES;
-use leasehold_proto::{GroupId, LARGE_BYTES};
+use leasehold_proto::{GroupId, LARGE_BYTES, Response};
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
 
@@ -27,6 +29,8 @@ const SHARE_BYTES: u64 = *CREDIT_BYTES.end() / 2;
 const LAPSE: u64 = 1_000 * MS;
 /// Of one coordinator. Further calls are dropped, to be sent again.
 const MAX_WAITING: usize = 1_024;
+/// Of the answers that wait. Further ones are dropped, and their calls reserve.
+const MAX_KEPT_BYTES: usize = 32 << 20;
 
 /// What a leader has seen of its link.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,11 +40,17 @@ pub enum Link {
     Full,
 }
 
+struct Waiting {
+    group: GroupId,
+    id: u64,
+    bytes: u32,
+    answer: Option<Box<Response>>,
+}
+
 pub struct Reservations {
     /// Oldest first, each with its bytes and when it lapses.
     granted: VecDeque<(ReplyTo, u32, u64)>,
-    /// Calls, with their groups and bytes.
-    waiting: FxHashMap<Caller, VecDeque<(GroupId, u64, u32)>>,
+    waiting: FxHashMap<Caller, VecDeque<Waiting>>,
     turns: VecDeque<Caller>,
     room: u64,
     next_period: u64,
@@ -48,12 +58,14 @@ pub struct Reservations {
     peak: u64,
     link: Option<Link>,
     used_at: Option<u64>,
+    /// The log that has committed, less the large calls: in this period, and as a moving average.
+    small_log: (i64, i64),
 }
 
 impl Reservations {
     pub fn new() -> Reservations {
-        let (granted, waiting, turns, next_period, peak, link, used_at) = Default::default();
-        Reservations { granted, waiting, turns, room: USUAL_BYTES, next_period, peak, link, used_at }
+        let (granted, waiting, turns, next_period, peak, link, used_at, small_log) = Default::default();
+        Reservations { granted, waiting, turns, room: USUAL_BYTES, next_period, peak, link, used_at, small_log }
     }
 
     fn held(&self, by: impl Fn(Caller) -> bool) -> u64 {
@@ -86,6 +98,10 @@ impl Reservations {
         self.link = self.link.max(Some(link));
     }
 
+    pub fn note_committed(&mut self, bytes: u64) {
+        self.small_log.0 += bytes as i64;
+    }
+
     pub fn tick(&mut self, now: u64) {
         if now < self.next_period {
             return;
@@ -98,6 +114,10 @@ impl Reservations {
             Some(_) => room,
             None => (31 * room + USUAL_BYTES) / 32,
         };
+        let periods = 1 + ((now - self.next_period) / PERIOD) as i64;
+        self.small_log = (0, (7 * self.small_log.1 + self.small_log.0) / (7 + periods));
+        // That of two periods, for two followers.
+        let room = room.max(4 * self.small_log.1.max(0) as u64);
         (self.room, self.next_period) = (room.clamp(*CREDIT_BYTES.start(), *CREDIT_BYTES.end()), now + PERIOD);
     }
 
@@ -110,12 +130,26 @@ impl Reservations {
     /// [`Reservations::next`] says when it has its room.
     pub fn reserve(&mut self, group: GroupId, from: ReplyTo, bytes: u32) {
         self.granted.retain(|(to, ..)| *to != from);
-        let calls = self.waiting.entry(from.caller).or_insert_with(|| {
-            self.turns.push_back(from.caller);
+        self.join(from.caller, Waiting { group, id: from.id, bytes, answer: None });
+    }
+
+    /// For a large answer that may not leave now. [`Reservations::next`] has it once it may. Returns whether it is kept.
+    pub fn keep(&mut self, group: GroupId, to: ReplyTo, bytes: u32, answer: Response) -> bool {
+        let kept = self.waiting.values().flatten().filter(|it| it.answer.is_some()).map(|it| it.bytes as usize);
+        let fits = kept.sum::<usize>() < MAX_KEPT_BYTES;
+        if fits {
+            self.join(to.caller, Waiting { group, id: to.id, bytes, answer: Some(answer.into()) });
+        }
+        fits
+    }
+
+    fn join(&mut self, caller: Caller, call: Waiting) {
+        let calls = self.waiting.entry(caller).or_insert_with(|| {
+            self.turns.push_back(caller);
             VecDeque::new()
         });
-        if calls.len() < MAX_WAITING && calls.iter().all(|&(_, id, _)| id != from.id) {
-            calls.push_back((group, from.id, bytes));
+        if calls.len() < MAX_WAITING && calls.iter().all(|it| it.id != call.id) {
+            calls.push_back(call);
         }
     }
 
@@ -131,7 +165,7 @@ impl Reservations {
 
     pub fn give_back(&mut self, call: ReplyTo) {
         self.granted.retain(|(to, ..)| *to != call);
-        self.waiting.get_mut(&call.caller).into_iter().for_each(|calls| calls.retain(|&(_, id, _)| id != call.id));
+        self.waiting.get_mut(&call.caller).into_iter().for_each(|calls| calls.retain(|it| it.id != call.id));
     }
 
     pub fn forget(&mut self, caller: Caller) {
@@ -139,21 +173,22 @@ impl Reservations {
         self.waiting.get_mut(&caller).into_iter().for_each(VecDeque::clear);
     }
 
-    /// The next call that has got its room.
-    pub fn next(&mut self, now: u64) -> Option<(GroupId, ReplyTo)> {
+    /// The next call that has got its room, and what to tell it.
+    pub fn next(&mut self, now: u64) -> Option<(GroupId, ReplyTo, Response)> {
         while let Some((lapsed, ..)) = self.granted.pop_front_if(|(.., lapses)| *lapses <= now) {
             // It may be dead, and would then hold up everybody with each of its turns.
             self.waiting.get_mut(&lapsed.caller).into_iter().for_each(|calls| calls.truncate(1));
         }
         while !self.turns.is_empty() && !self.is_full() {
             let caller = self.turns.remove(self.turns.iter().position(|&caller| self.has_share(caller))?)?;
-            let Some((group, id, bytes)) = self.waiting.get_mut(&caller)?.pop_front() else {
+            let Some(Waiting { group, id, bytes, answer }) = self.waiting.get_mut(&caller)?.pop_front() else {
                 self.waiting.remove(&caller);
                 continue;
             };
             self.turns.push_back(caller);
             self.grant(now, ReplyTo { caller, id }, bytes);
-            return Some((group, ReplyTo { caller, id }));
+            self.small_log.0 -= if answer.is_none() { i64::from(bytes) } else { 0 };
+            return Some((group, ReplyTo { caller, id }, answer.map_or(Response::Reserved, |it| *it)));
         }
         None
     }
@@ -168,7 +203,37 @@ mod tests {
     }
 
     fn granted(room: &mut Reservations, now: u64) -> Vec<u64> {
-        std::iter::from_fn(|| room.next(now)).map(|(_, to)| to.id).collect()
+        std::iter::from_fn(|| room.next(now)).map(|(_, to, _)| to.id).collect()
+    }
+
+    #[test]
+    fn an_answer_that_is_kept_leaves_once_there_is_room_and_only_so_many_are_kept() {
+        let mut room = Reservations::new();
+        assert!(room.lets_out(0, call(1, 10), 1 << 20) && !room.lets_out(0, call(1, 11), 1 << 20));
+        assert_eq!((11..99).take_while(|&id| room.keep(7, call(1, id), 1 << 20, Response::Done)).count(), 32);
+        assert_eq!(room.next(MS), None);
+        room.give_back(call(1, 10));
+        assert_eq!([room.next(MS), room.next(MS)], [Some((7, call(1, 11), Response::Done)), None]);
+        assert!(room.lets_out(MS, call(1, 11), 1 << 20));
+    }
+
+    #[test]
+    fn a_link_that_looks_full_keeps_the_room_that_small_calls_show_it_to_have() {
+        let page = |is_reserved: bool| {
+            let mut room = Reservations::new();
+            // Each stall takes three periods.
+            for now in (0..40).map(|turn| turn * 3 * PERIOD) {
+                if is_reserved {
+                    room.reserve(0, call(1, 1), 900_000);
+                    assert_eq!(granted(&mut room, now), [1]);
+                }
+                room.note_committed(900_000);
+                room.observe(Link::Full);
+                room.tick(now);
+            }
+            room.page_bytes() / 10_000
+        };
+        assert_eq!([false, true].map(page), [59, LARGE_BYTES / 10_000]);
     }
 
     #[test]

@@ -18,6 +18,8 @@ struct Ask {
 pub struct Batch {
     pub round: u64,
     pub end: Cursor,
+    /// What all batches together might take when this one began.
+    pub room: usize,
     commits: Vec<Committed>,
     asks: BTreeMap<GroupId, Ask>,
     bytes: usize,
@@ -33,6 +35,7 @@ impl Batch {
         most: usize,
         frontier: Cursor,
         page: usize,
+        room: usize,
     ) -> Batch {
         let (mut commits, mut asks) = (Vec::with_capacity(most.min(listed.len())), BTreeMap::<_, Ask>::new());
         let (mut asked, mut longest) = (0, 0);
@@ -50,7 +53,7 @@ impl Batch {
         }
         asks.values_mut().for_each(|ask| ask.page = share_of_round(page, ask.commits.len(), asked));
         let end = commits.last().filter(|_| listed.len() > 0).map_or(frontier, |last| last.cursor);
-        Batch { round, end, commits, bytes: 0, pages: asks.values().map(|ask| ask.page as usize).sum(), asks }
+        Batch { round, end, room, commits, bytes: 0, pages: asks.values().map(|ask| ask.page as usize).sum(), asks }
     }
 
     pub fn len(&self) -> usize {

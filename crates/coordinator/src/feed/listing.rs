@@ -2,8 +2,8 @@
 //!
 //! Invariant: the merged list has every commit between the feed's cursor and the frontier, in order, and no other.
 
-use super::{FeedCall, LISTED_BYTES, share_of_round};
-use crate::Cursor;
+use super::{FeedCall, HORIZON, LISTED_BYTES, MOST_STRETCH, share_of_round};
+use crate::{Cursor, Micros};
 use leasehold_proto::*;
 use std::collections::{BTreeMap, VecDeque, vec_deque};
 
@@ -23,6 +23,10 @@ impl Primary {
     fn new(cursor: Cursor) -> Primary {
         Primary { commits: VecDeque::new(), through: cursor.complete_through(), due: false, more: false }
     }
+
+    fn falls_short(&self, horizon: Micros, in_page: usize) -> bool {
+        self.more && self.through.tick() < horizon && self.commits.len() < MOST_STRETCH * in_page
+    }
 }
 
 #[derive(Default)]
@@ -30,13 +34,15 @@ pub struct Listing {
     primaries: BTreeMap<GroupId, Primary>,
     round: u64,
     unanswered: usize,
+    /// The tick that this round is to reach.
+    horizon: Micros,
     merged: VecDeque<Listed>,
     /// Of the commits that the primaries have.
     unmerged: usize,
     /// These are as of the last round that has ended.
     frontier: Timestamp,
     is_behind: bool,
-    found_none: bool,
+    found: usize,
 }
 
 impl Listing {
@@ -77,8 +83,8 @@ impl Listing {
         self.is_behind
     }
 
-    pub fn found_none(&self) -> bool {
-        self.found_none
+    pub fn found(&self) -> usize {
+        self.found
     }
 
     pub fn round(&self) -> u64 {
@@ -97,10 +103,18 @@ impl Listing {
         self.unanswered * self.page(page) as usize
     }
 
-    /// A primary that is about a page ahead of the others is not asked.
+    /// About how many commits a page has.
+    fn in_page(&self, page: usize) -> usize {
+        (self.page(page) as usize).div_ceil(LISTED_BYTES)
+    }
+
+    /// A primary that is about a page ahead of the others is not asked, unless that falls short of the horizon.
     pub fn begin(&mut self, round: u64, page: usize) {
-        let enough = (self.page(page) as usize).div_ceil(LISTED_BYTES);
-        self.primaries.values_mut().for_each(|primary| primary.due = primary.commits.len() < enough);
+        let (in_page, least) = (self.in_page(page), self.primaries.values().map(|primary| primary.through).min());
+        self.horizon = least.unwrap_or_default().tick() + HORIZON;
+        for primary in self.primaries.values_mut() {
+            primary.due = primary.commits.len() < in_page || primary.falls_short(self.horizon, in_page);
+        }
         self.round = round;
         self.unanswered = self.calls().count();
     }
@@ -117,14 +131,17 @@ impl Listing {
         Some(ListCommits { after: primary.through, ranges: ranges.clone(), page: self.page(page), prefetched: None })
     }
 
-    /// Returns whether that has ended the round.
-    pub fn add(&mut self, call: FeedCall, Commits { mut commits, through, more }: Commits, cursor: Cursor) -> bool {
+    /// Returns whether that has ended the round. Each primary is asked on towards the horizon, without waiting for the others.
+    pub fn add(&mut self, call: FeedCall, listed: Commits, cursor: Cursor, page: usize) -> bool {
+        let (Commits { mut commits, through, more }, in_page) = (listed, self.in_page(page));
         let primary = self.primaries.get_mut(&call.shard).filter(|primary| primary.due && call.round == self.round);
         let Some(primary) = primary else { return false };
         commits.retain(|&(at, txn, _)| FeedPlace::of(at, txn) > cursor.place);
-        (self.unmerged, self.unanswered) = (self.unmerged + commits.len(), self.unanswered - 1);
+        self.unmerged += commits.len();
         primary.commits.extend(commits);
-        (primary.through, primary.more, primary.due) = (through.max(primary.through), more, false);
+        (primary.through, primary.more) = (through.max(primary.through), more);
+        primary.due = primary.falls_short(self.horizon, in_page);
+        self.unanswered -= usize::from(!primary.due);
         if self.unanswered == 0 {
             self.merge();
         }
@@ -139,7 +156,7 @@ impl Listing {
         }
         // This sort merges the stretches that are in order already.
         known.sort_by_key(|&(at, txn, _)| (at, txn));
-        (self.frontier, self.found_none) = (frontier, self.unmerged == 0);
+        (self.frontier, self.found) = (frontier, self.unmerged);
         self.is_behind = self.primaries.values().any(|primary| primary.more);
         self.unmerged -= known.len();
         self.merged.extend(known);

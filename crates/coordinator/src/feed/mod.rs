@@ -4,6 +4,7 @@
 //!
 //! The primaries list their commits. Those are cut into batches, and the shards that a batch wrote then list the values. A
 //! feed that is behind lists ahead and fetches several batches at once, so its rate does not depend on the round trip.
+//! Among many shards one is nearly always slow, and holds up all later batches. So both reach a [`HORIZON`] ahead.
 //!
 //! The driver sends the [requests](Feed::request) of [`Feed::calls`] to the shards' leaders, and brings the replies to
 //! [`Feed::answer`], until [`Feed::take`] has a batch. A call is made again for as long as it has a request.
@@ -43,14 +44,19 @@ const MOST_GROWTH: usize = 8;
 /// The replies to one round of calls share this many pages, and none has more than one.
 const PAGES_IN_ROUND: usize = 16;
 
-/// Once the batches have more pages than this, all but the first are dropped. If it has that many alone, and several
+/// The batches may take this many pages. Past their room all but the first are dropped. If it has this many alone, and several
 /// transactions, it is begun again with fewer.
 const PAGES_IN_BATCHES: usize = 64;
+
+/// A feed keeps up if what it has asked for at once took longer to commit than the slowest shard takes to answer. So the
+/// lists and the batches may take up to so many times their usual room, to span this time.
+const HORIZON: Micros = 2_000 * MS;
+const MOST_STRETCH: usize = 8;
 
 /// With more ranges, it costs the primaries more to be sent them than to list all their commits.
 const MOST_LISTED_RANGES: usize = 16;
 
-/// The most batches that are fetched at once.
+/// The most batches that are fetched at once, in the usual room.
 const MOST_DEPTH: usize = 12;
 
 /// A committed transaction.
@@ -118,6 +124,8 @@ pub struct Feed {
     most_in_batch: usize,
     /// How many batches it fetches at once. That grows only while the application has to wait for them.
     depth: usize,
+    /// The bytes that they may take.
+    room: usize,
     was_awaited: bool,
     is_current: bool,
     is_idle: bool,
@@ -143,6 +151,7 @@ impl Feed {
             page: limits::CHUNK_BYTES,
             most_in_batch: MAX_LISTED,
             depth: 1,
+            room: PAGES_IN_BATCHES * limits::CHUNK_BYTES,
             was_awaited: false,
             is_current: false,
             is_idle: false,
@@ -201,7 +210,7 @@ impl Feed {
     /// Asks for replies of about this many bytes, and makes batches smaller to match.
     pub fn with_page(mut self, bytes: usize) -> Feed {
         self.page = bytes.clamp(1, limits::CHUNK_BYTES);
-        Feed { most_in_batch: self.most_listed(), ..self }
+        Feed { most_in_batch: self.most_listed(), room: PAGES_IN_BATCHES * self.page, ..self }
     }
 
     /// For a client that may read every key. If it has many ranges, it then sorts out the primaries' lists by itself.
@@ -290,7 +299,7 @@ impl Feed {
                         !shards.is_empty()
                     });
                 }
-                self.is_all_batched &= !self.listing.add(call, listed, self.cursor);
+                self.is_all_batched &= !self.listing.add(call, listed, self.cursor, self.page);
             }
             (Response::Writes(listed), Some(batch)) => batch.add(call.shard, listed),
             (Response::Writes(_), None) => {}
@@ -298,9 +307,10 @@ impl Feed {
             (response, _) => return Err(refusal(response)),
         }
         let most_bytes = PAGES_IN_BATCHES * self.page;
-        if self.batch_bytes() > most_bytes {
+        let is_too_large = |batch: &mut Batch| batch.bytes() > most_bytes && batch.len() > 1;
+        let room = self.batches.iter().map(|batch| batch.room).max().unwrap_or(0);
+        if self.batch_bytes() > room || self.batches.front_mut().is_some_and(is_too_large) {
             self.narrow();
-            let is_too_large = |batch: &mut Batch| batch.bytes() > most_bytes && batch.len() > 1;
             if let Some(batch) = self.batches.pop_front_if(is_too_large) {
                 (self.most_in_batch, self.is_all_batched) = (batch.len().div_ceil(8), false);
             }
@@ -325,12 +335,15 @@ impl Feed {
             self.most_in_batch = self.most_in_batch.max(2 * batch.len()).min(self.most_listed());
         }
         let full_bytes = batch.bytes().div_ceil(batch.len().max(1)) * self.most_in_batch;
-        let fitting = (most_bytes * 7 / 8 / full_bytes.max(1)).clamp(1, MOST_DEPTH);
-        self.depth = fitting.min(if was_awaited { 2 * self.depth } else { self.depth });
+        let span = batch.end.complete_through().tick().saturating_sub(self.cursor.complete_through().tick());
+        let to_horizon = (batch.bytes() as u64).saturating_mul(HORIZON) / span.max(1);
+        self.room = (to_horizon as usize).clamp(most_bytes, MOST_STRETCH * most_bytes);
+        let fitting = (self.room * 7 / 8 / full_bytes.max(1)).clamp(1, MOST_DEPTH * self.room / most_bytes);
+        self.depth = fitting.min(if was_awaited { 4 * self.depth } else { self.depth });
         self.cursor = batch.end;
         self.listing.forget(batch.len());
         self.is_current = self.is_all_batched && self.batches.is_empty() && !self.listing.is_behind();
-        self.is_idle = self.is_current && self.listing.found_none();
+        self.is_idle = self.is_current && self.listing.found() == 0;
         self.plan();
         Some(batch.finish())
     }
@@ -341,13 +354,15 @@ impl Feed {
             let commits = self.listing.commits(self.batches.iter().map(Batch::len).sum());
             let (listed, frontier) = (commits.len(), Cursor::after(self.cursor.cluster, self.listing.frontier()));
             self.rounds += 1;
-            let batch = Batch::new(self.rounds, commits, self.most_in_batch, frontier, self.page);
+            let batch = Batch::new(self.rounds, commits, self.most_in_batch, frontier, self.page, self.room);
             self.is_all_batched = batch.len() == listed;
             self.batches.push_back(batch);
         }
         let is_drained = self.is_all_batched && self.batches.is_empty();
         let runs_low = self.listing.commits(0).len() < 2 * self.depth * self.most_in_batch;
-        if !self.listing.is_under_way() && (is_drained || self.depth > 1 && self.listing.is_behind() && runs_low) {
+        // After a round that has found more than a batch, as many more have probably committed already.
+        let has_more = self.listing.is_behind() || self.listing.found() > self.most_listed();
+        if !self.listing.is_under_way() && (is_drained || self.depth > 1 && has_more && runs_low) {
             self.rounds += 1;
             self.listing.begin(self.rounds, self.page);
         }

@@ -2,10 +2,11 @@
 
 use super::*;
 
-/// Commit `n`, from one, has the timestamp `n`. It writes one row on its primary, and one on the next shard.
+/// Commit `n`, from one, is at `n` times the `gap`. It writes one row on its primary, and one on the next shard.
 struct Shards {
     count: u64,
     commits: u64,
+    gap: Micros,
     value: fn(u64) -> &'static [u8],
 }
 
@@ -23,6 +24,10 @@ impl Shards {
         Feed::new(&map, all, (0, 1), start).unwrap().with_page(page)
     }
 
+    fn at(&self, number: u64) -> Timestamp {
+        Timestamp::from_tick(number * self.gap)
+    }
+
     fn row(&self, number: u64, is_primary: bool) -> (Key, Option<Value>) {
         (Key::from(if is_primary { "seat" } else { "account" }), Some((self.value)(number).into()))
     }
@@ -30,24 +35,24 @@ impl Shards {
     fn answer(&self, shard: u64, request: Request) -> Response {
         match request {
             Request::ListCommits(ListCommits { after, page, .. }) => {
-                let first = (after.0 + 1..).find(|number| number % self.count == shard).unwrap();
+                let first = (after.tick() / self.gap + 1..).find(|number| number % self.count == shard).unwrap();
                 let shards = vec![shard as GroupId, ((shard + 1) % self.count) as GroupId];
                 let mut own = (first..=self.commits).step_by(self.count as usize);
-                let listed = |number| (Timestamp(number), TxnId { coordinator: 1, number }, shards.clone());
+                let listed = |number| (self.at(number), TxnId { coordinator: 1, number }, shards.clone());
                 let commits = Vec::from_iter(own.by_ref().take(page.div_ceil(256) as usize).map(listed));
                 let next = own.next();
-                let through = Timestamp(next.map_or(self.commits, |next| next - 1));
+                let through = self.at(next.map_or(self.commits, |next| next - 1));
                 Response::Commits(Commits { commits, through, more: next.is_some() })
             }
             Request::ListWrites(ListWrites { txns, page, .. }) => {
                 assert!(txns.len() <= MAX_LISTED);
                 let (mut reply, mut bytes) = (Writes::default(), 0);
-                for (index, (at, _)) in (0..).zip(txns) {
+                for (index, (_, TxnId { number, .. })) in (0..).zip(txns) {
                     if bytes >= page as usize {
                         reply.resume = Some(LogPlace::default());
                         break;
                     }
-                    let (key, value) = self.row(at.0, at.0 % self.count == shard);
+                    let (key, value) = self.row(number, number % self.count == shard);
                     bytes += write_bytes(&key, &value);
                     reply.writes.push((index, key, value));
                     reply.whole.push(index);
@@ -73,7 +78,7 @@ impl Shards {
             }
             for committed in std::iter::from_fn(|| feed.take()).flatten() {
                 given += 1;
-                assert_eq!(committed.commit_ts, Timestamp(given));
+                assert_eq!(committed.commit_ts, self.at(given));
                 assert!(committed.writes == [self.row(given, false), self.row(given, true)]);
             }
         }
@@ -84,7 +89,7 @@ impl Shards {
 
 #[test]
 fn a_consumer_that_is_behind_gets_several_batches_for_each_round_trip() {
-    let shards = Shards { count: 12, commits: 300_000, value: |_| &[0; 500] };
+    let shards = Shards { count: 12, commits: 300_000, gap: MS, value: |_| &[0; 500] };
     let Cost { round_trips, .. } = shards.consume(limits::CHUNK_BYTES, |_| false);
     assert!(shards.commits / round_trips > 4 * MAX_LISTED as u64, "{round_trips}");
 }
@@ -92,13 +97,40 @@ fn a_consumer_that_is_behind_gets_several_batches_for_each_round_trip() {
 #[test]
 fn memory_stays_bounded_when_rows_suddenly_grow_and_calls_are_lost() {
     let (page, value) = (32 << 10, |number| if number / 3_000 % 3 == 2 { &[0; 20_000][..] } else { &[0; 10] });
-    let Cost { most_bytes, .. } = Shards { count: 5, commits: 20_000, value }.consume(page, |call| call % 7 == 0);
+    let Cost { most_bytes, .. } =
+        Shards { count: 5, commits: 20_000, gap: 100 * MS, value }.consume(page, |call| call % 7 == 0);
     assert!(most_bytes < 2 * PAGES_IN_BATCHES * page, "{most_bytes}");
+}
+
+/// The peak's feed and its pages, both at a sixteenth. Every shard stands still for a second in 40, and answers in 20 ms otherwise.
+#[test]
+fn a_consumer_keeps_up_although_some_shard_is_always_slow() {
+    for count in [60, 360] {
+        let (page, step) = (limits::CHUNK_BYTES / 16, 20 * MS);
+        let mut shards = Shards { count, commits: 0, gap: 110, value: |_| &[0; 550] };
+        let (mut feed, mut given, mut most_lag, mut most_bytes) = (shards.feed(page), 0, 0, 0);
+        for now in (step..30_000 * MS).step_by(step as usize) {
+            shards.commits = now / shards.gap;
+            let is_there = |call: &FeedCall| (now + u64::from(call.shard) * 7_919 * MS) % (40_000 * MS) > 1_000 * MS;
+            for call in Vec::from_iter(feed.calls(0).filter(is_there)) {
+                let Some(request) = feed.request(call) else { continue };
+                feed.answer(call, shards.answer(call.shard.into(), request)).unwrap();
+            }
+            most_bytes = most_bytes.max(feed.bytes());
+            for committed in std::iter::from_fn(|| feed.take()).flatten() {
+                given += 1;
+                assert_eq!((committed.commit_ts, committed.writes.len()), (shards.at(given), 2));
+            }
+            most_lag = most_lag.max(now - shards.at(given).tick());
+        }
+        assert!(most_lag < 5_000 * MS, "{count} shards: {most_lag} µs behind");
+        assert!(most_bytes < (MOST_STRETCH + 2) * PAGES_IN_BATCHES * page, "{most_bytes}");
+    }
 }
 
 #[test]
 fn many_shards_are_asked_seldom_and_about_many_commits() {
-    let shards = Shards { count: 1_000, commits: 200_000, value: |_| &[0; 500] };
+    let shards = Shards { count: 1_000, commits: 200_000, gap: MS, value: |_| &[0; 500] };
     assert_eq!(shards.feed(limits::CHUNK_BYTES).pause(), 200 * MS);
     let Cost { calls, most_bytes, .. } = shards.consume(limits::CHUNK_BYTES, |_| false);
     assert!(calls < shards.commits / 6 && most_bytes < 100 << 20, "{calls} calls, {most_bytes} bytes");
@@ -106,7 +138,7 @@ fn many_shards_are_asked_seldom_and_about_many_commits() {
 
 #[test]
 fn a_feed_of_many_ranges_sends_the_primaries_one_and_asks_only_their_owners_for_values() {
-    let shards = Shards { count: 64, commits: 64, value: |_| b"sold" };
+    let shards = Shards { count: 64, commits: 64, gap: MS, value: |_| b"sold" };
     let map = ClusterMap::new(1, vec![("n:1".into(), String::new())], 64, 1, 60_000).unwrap();
     let show = |show| (Key::from(format!("seat/{{{show}}}/")), Some(Key::from(format!("seat/{{{show}}}0"))));
     let ranges = Ranges::union((0..20).map(show));

@@ -279,7 +279,11 @@ impl Executor {
             old = entries;
         }
         let entries = old.iter().chain((next..).map_while(|index| log.cached(index)));
+        let before = state.bytes;
         let has_split = state.apply(entries.take_while(|entry| entry.index <= committed), limit)?;
+        if self.leader.is_some() {
+            io.reservations.note_committed(state.bytes - before);
+        }
         if state.applied() < committed {
             io.wake_at(io.now, raft.group);
         }

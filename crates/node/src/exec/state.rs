@@ -83,7 +83,7 @@ pub struct State {
     /// What the store showed when it last made progress or had nothing to do, and when that was.
     progress: (u64, u64),
     /// The log applied since the store was opened.
-    bytes: u64,
+    pub(super) bytes: u64,
     pub(super) checkpointed: u64,
     /// The index of each checkpoint whose log is still kept, and `bytes` then. The last may be under way.
     checkpoints: VecDeque<(u64, u64)>,

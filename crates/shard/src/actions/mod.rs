@@ -331,6 +331,14 @@ pub fn slice_rows(state: &State) -> usize {
     state.table.step_bytes().div_ceil(2_048)
 }
 
+/// What the feed's calls may read in a round beyond their usual slices, after so many bytes were logged. That is
+/// about three times what it takes to read those commits, so consumers keep up however long the rounds are.
+pub fn earned_by_log(state: &State, bytes: usize) -> usize {
+    const BYTES_FOR_A_ROW: usize = 12;
+    const MOST_SLICES: usize = 64;
+    (bytes / BYTES_FOR_A_ROW).min(MOST_SLICES * slice_rows(state))
+}
+
 fn holder(slot: Option<&Slot>) -> Option<&TxnState> {
     slot.map(|slot| &*slot.state)
 }

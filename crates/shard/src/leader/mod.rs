@@ -41,7 +41,7 @@ use super::waits::graph::Graph;
 use super::waits::listeners::Listeners;
 use super::waits::parked::{Event, Parked};
 use super::waits::queues::WaitQueues;
-use super::waits::{Call, Until};
+use super::waits::{Call, Line, Until};
 use super::withdrawn::Withdrawn;
 use leasehold_machine::contract::*;
 use leasehold_machine::inquiry::Question;
@@ -94,6 +94,8 @@ pub struct Leader {
     counters: Counters,
     /// The log index that the store showed at the last flush.
     visible: u64,
+    /// What it has logged since reads last had their slices.
+    logged_bytes: usize,
     /// The woken requests, other than reads, that it has served since then.
     served_woken: usize,
     pub damage: damage::Damage,
@@ -139,6 +141,7 @@ impl Leader {
             handoffs: Handoffs::default(),
             counters,
             visible: 0,
+            logged_bytes: 0,
             served_woken: 0,
             damage: Default::default(),
         };
@@ -411,7 +414,7 @@ impl Leader {
         loop {
             self.hand_off(cx)?;
             if self.served_woken < self.step_size()
-                && let Some(mut call) = self.parked.next_woken(false)
+                && let Some(mut call) = self.parked.next_woken(Line::Others)
             {
                 if self.served_woken.is_multiple_of(BATCH) {
                     self.prefetch_woken();
@@ -731,20 +734,32 @@ impl Leader {
             || table.decided().is_some()
     }
 
-    /// Gives reads a few slices. Those that have had none come first, but cannot starve the long ones.
+    /// Gives reads a few slices.
     fn read_slice(&mut self, cx: &Context) -> Result {
         if std::mem::replace(&mut self.visible, cx.rows.visible()) != self.visible {
             self.parked.wake(Event::StoreAdvances);
         }
+        let earned = actions::earned_by_log(&self.state, std::mem::take(&mut self.logged_bytes));
+        self.serve_reads(cx, Line::Reads, 0)?;
+        self.serve_reads(cx, Line::Feed, earned)
+    }
+
+    /// Those that have had no slice come first, but cannot starve the long ones.
+    fn serve_reads(&mut self, cx: &Context, line: Line, earned: usize) -> Result {
         let mut work = 0;
-        while work < 2 * actions::slice_rows(&self.state)
+        while work < 2 * actions::slice_rows(&self.state) + earned / 2
             && !self.out.is_full()
-            && let Some(mut call) = self.parked.next_woken(true)
+            && let Some(mut call) = self.parked.next_woken(line)
         {
             work += 1 + self.serve_woken(cx, &mut call)?;
         }
-        if let Some(mut call) = (!self.out.is_full()).then(|| self.parked.next_unfinished()).flatten() {
-            self.serve(cx, &mut call)?;
+        while !self.out.is_full()
+            && let Some(mut call) = self.parked.next_unfinished(line)
+        {
+            work += 1 + self.serve(cx, &mut call)?;
+            if work > earned {
+                break;
+            }
         }
         Ok(())
     }
@@ -766,6 +781,7 @@ impl Leader {
         let entry = draft.entry.map(|entry| {
             self.overlay.logged(cx.next_index);
             self.counters.entries += 1;
+            self.logged_bytes += entry.size();
             entry.finish(cx.now)
         });
         Ok(Batch { entry, after_commit: draft.after_commit, ..self.advice(cx) })

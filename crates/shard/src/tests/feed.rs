@@ -62,3 +62,42 @@ fn a_shard_reads_for_itself_what_has_not_reached_the_tables() {
         assert_eq!(values(&mut rig, &tables, &txns[first..], page).0, Vec::from_iter(first as u64 + 1..=40));
     }
 }
+
+#[test]
+fn a_page_gets_slices_in_proportion_to_what_its_round_logs() {
+    let mut rig = Rig::new();
+    let value: &str = "v".repeat(1_000).leak();
+    let mut txns = Vec::new();
+    for writer in (1..=400).map(|number| txn(number, 0)) {
+        rig.commit(writer, Some(value), true);
+        let Response::Decided(Verdict::Committed(at)) = only_reply(&mut rig) else { panic!("it is refused") };
+        txns.push((at, writer.id));
+        rig.advance(10);
+    }
+    let ranges = Ranges(vec![(Key::new(), None)]);
+    let list = ListWrites { txns, ranges, page: 1 << 20, resume: None, prefetched: None };
+    // The first read there waits for the oracle.
+    rig.send(7, Request::ListWrites(list.clone()));
+    assert!(matches!(only_reply(&mut rig), Response::Writes(Writes { resume: None, .. })));
+    let mut numbers = 1_000..;
+    let mut rounds = |commits_in_round: usize| {
+        rig.send(7, Request::ListWrites(list.clone()));
+        let is_unanswered = |_: &usize| {
+            for number in numbers.by_ref().take(commits_in_round) {
+                let write = Mutation {
+                    key: number.to_string().into(),
+                    value: Some(value.into()),
+                    delta: None,
+                    held: false,
+                    ttl: None,
+                };
+                rig.send(1, Request::Commit(rig.commit_request(txn(number, 0), vec![write], true)));
+            }
+            let Batch { after_commit, immediate, .. } = rig.flush();
+            replies(&after_commit).iter().chain(&replies(&immediate)).all(|(id, _)| *id != 7)
+        };
+        (0..100).take_while(is_unanswered).count()
+    };
+    let (calm, busy) = (rounds(0), rounds(200));
+    assert!(calm > 15 && busy <= 2, "{calm} and {busy} rounds");
+}

@@ -163,10 +163,23 @@ impl Call {
     }
 
     pub fn is_read(&self) -> bool {
-        use Request::*;
-        matches!(
-            self.request,
-            Get(_) | Scan(_) | Verify(_) | ListCommits(_) | ListWrites(_) | Held { .. } | Locks { .. } | Available(_)
-        )
+        self.line() != Line::Others
     }
+
+    pub fn line(&self) -> Line {
+        use Request::*;
+        match self.request {
+            Get(_) | Scan(_) | Verify(_) | Held { .. } | Locks { .. } | Available(_) => Line::Reads,
+            ListCommits(_) | ListWrites(_) => Line::Feed,
+            _ => Line::Others,
+        }
+    }
+}
+
+/// Where a request waits for its turn.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Line {
+    Others,
+    Reads,
+    Feed,
 }

@@ -4,7 +4,7 @@
 //!
 //! Each lies under the event that wakes it. Woken requests then take turns, so that many of them make no long step.
 
-use super::{Call, Until};
+use super::{Call, Line, Until};
 use leasehold_machine::contract::Caller;
 use leasehold_machine::prefetch::{BATCH, prefetch};
 use leasehold_machine::timing::TICK;
@@ -76,13 +76,13 @@ pub struct Parked {
     asleep: BTreeMap<Event, Vec<Item>>,
     /// When a request that lies under an event stops waiting for it.
     alarms: BTreeSet<(u64, Event)>,
-    /// These are by whether the request is a read.
-    woken: [VecDeque<Item>; 2],
+    /// By [`Line`].
+    woken: [VecDeque<Item>; 3],
     /// First locks that have got their timestamps. They pile up while the oracle is away, so all others pass them.
     newcomers: VecDeque<Item>,
     loads: Loads,
     /// Reads that have had a slice, and need more. One is finished before the next goes on.
-    unfinished: VecDeque<Item>,
+    unfinished: [VecDeque<Item>; 3],
 }
 
 impl Parked {
@@ -96,9 +96,9 @@ impl Parked {
         self.alarms.extend(alarm(&item.0).zip(event));
         match (event, item.0.slices) {
             (Some(event), _) => self.asleep.entry(event).or_default().push(item),
-            (None, 0) => self.woken[usize::from(item.0.is_read())].push_back(item),
-            (None, 1) => self.unfinished.push_back(item),
-            (None, _) => self.unfinished.push_front(item),
+            (None, 0) => self.woken[item.0.line() as usize].push_back(item),
+            (None, 1) => self.unfinished[item.0.line() as usize].push_back(item),
+            (None, _) => self.unfinished[item.0.line() as usize].push_front(item),
         }
     }
 
@@ -118,7 +118,7 @@ impl Parked {
                     (Request::Lock(Lock { open: Some(_), .. }), Some(Until::Timestamp)) => {
                         self.newcomers.push_back((call, bytes))
                     }
-                    _ => self.woken[usize::from(call.is_read())].push_back((call, bytes)),
+                    _ => self.woken[call.line() as usize].push_back((call, bytes)),
                 }
             }
         }
@@ -127,7 +127,7 @@ impl Parked {
     /// They are served afresh, whatever they were waiting for.
     pub fn wake_if(&mut self, chosen: impl Fn(&Call) -> bool) {
         for (call, bytes) in self.asleep.values_mut().flat_map(|calls| calls.extract_if(.., |(call, _)| chosen(call))) {
-            self.woken[usize::from(call.is_read())].push_back((Box::new(Call { waited: None, ..*call }), bytes));
+            self.woken[call.line() as usize].push_back((Box::new(Call { waited: None, ..*call }), bytes));
         }
         self.asleep.retain(|_, calls| !calls.is_empty());
     }
@@ -136,7 +136,7 @@ impl Parked {
         for (_, event) in self.alarms.extract_if(.., |&(at, _)| at <= micros) {
             let Some(calls) = self.asleep.get_mut(&event) else { continue };
             for item in calls.extract_if(.., |(call, _)| alarm(call).is_some_and(|at| at <= micros)) {
-                self.woken[usize::from(item.0.is_read())].push_back(item);
+                self.woken[item.0.line() as usize].push_back(item);
             }
             if calls.is_empty() {
                 self.asleep.remove(&event);
@@ -159,29 +159,30 @@ impl Parked {
     }
 
     pub fn has_woken(&self) -> bool {
-        self.woken.iter().chain([&self.newcomers, &self.unfinished]).any(|calls| !calls.is_empty())
+        self.woken.iter().chain([&self.newcomers]).chain(&self.unfinished).any(|calls| !calls.is_empty())
     }
 
     /// Those that are not reads, but for the newcomers.
     pub fn woken(&self) -> impl Iterator<Item = &Call> + Clone {
-        self.woken[0].iter().map(|(call, _)| &**call)
+        self.woken[Line::Others as usize].iter().map(|(call, _)| &**call)
     }
 
-    pub fn next_woken(&mut self, reads: bool) -> Option<Box<Call>> {
-        let item = self.woken[usize::from(reads)].pop_front().or_else(|| self.newcomers.pop_front_if(|_| !reads));
+    pub fn next_woken(&mut self, line: Line) -> Option<Box<Call>> {
+        let item =
+            self.woken[line as usize].pop_front().or_else(|| self.newcomers.pop_front_if(|_| line == Line::Others));
         item.inspect(|item| self.loads.remove(item)).map(|(call, _)| call)
     }
 
     pub fn has_room_for_unfinished(&self) -> bool {
-        self.unfinished.len() < MAX_UNFINISHED
+        self.unfinished.iter().map(VecDeque::len).sum::<usize>() < MAX_UNFINISHED
     }
 
-    pub fn next_unfinished(&mut self) -> Option<Box<Call>> {
-        self.unfinished.pop_front().inspect(|item| self.loads.remove(item)).map(|(call, _)| call)
+    pub fn next_unfinished(&mut self, line: Line) -> Option<Box<Call>> {
+        self.unfinished[line as usize].pop_front().inspect(|item| self.loads.remove(item)).map(|(call, _)| call)
     }
 
     pub fn listings(&self) -> usize {
-        self.unfinished.iter().filter(|(call, _)| matches!(call.request, Request::Locks { .. })).count()
+        self.unfinished.iter().flatten().filter(|(call, _)| matches!(call.request, Request::Locks { .. })).count()
     }
 
     /// A commit goes ahead without its caller, as one that had not waited would.
@@ -195,7 +196,8 @@ impl Parked {
         };
         self.woken
             .iter_mut()
-            .chain([&mut self.newcomers, &mut self.unfinished])
+            .chain([&mut self.newcomers])
+            .chain(&mut self.unfinished)
             .for_each(|calls| calls.retain(&mut stays));
         self.asleep.values_mut().for_each(|calls| calls.retain(&mut stays));
     }

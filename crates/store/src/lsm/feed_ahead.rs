@@ -56,7 +56,9 @@ impl FeedAhead {
     /// The shards now cut their pages to `page_bytes`.
     pub fn begin(&mut self, call: Read, page_bytes: usize, finish: Finish) {
         self.held += 1;
-        let (schedulers, mut call, mut bill) = (self.schedulers.clone(), Some(call), self.share.bill(Instant::now()));
+        let after = feed_start(&call.request).unwrap_or_default();
+        let (schedulers, mut call, mut bill) =
+            (self.schedulers.clone(), Some(call), self.share.bill(Instant::now(), after));
         self.workers.queue.push(Box::new(move || {
             let mut call = call.take().expect("the task runs once");
             let mut read = || {

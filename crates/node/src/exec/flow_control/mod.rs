@@ -104,6 +104,9 @@ impl FlowControl {
             self.open.close(to)
         }
         if let Some(bytes) = response.large_read().filter(|&bytes| !io.reservations.lets_out(io.now, to, bytes)) {
+            if matches!(response, Response::Writes(_)) && io.reservations.keep(group, to, bytes, response) {
+                return self.open.open(to);
+            }
             response = Response::NoRoom { bytes };
         }
         let ways = if self.spread.ways.leader == io.id { self.spread.ways } else { Ways::straight_to(io.id) };
