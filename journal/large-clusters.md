@@ -52,6 +52,34 @@ main use. So the first 64 leading nodes always ask directly, and combine for any
 **A silent shard** stopped all collection, because nobody knew what it needed. It can need only verdicts, and deletions for its own transactions' conflicts.
 Those still pile up while it is away, and so does the change log. Replaced versions, which are most of the bytes, do not.
 
+## A thousand nodes again, with the ranking and format 8
+
+| Where | Scene | Result |
+|---|---|---|
+| Simulator, 1,000 nodes and 999 shards | Bytes to the median node in 3 s at rest; in 9 s of a repair | 34,906 and 105,200, against 32,881 and 104,572 at 20 nodes. Both have doubled since the table above, at any size |
+| Simulator, 950 nodes and 1,900 shards | A zone is lost: 635 elections. Every node restarts | All lead after 318 ms, and after 311 ms. The same at 72 nodes |
+| The same, profiled | What grows | The census, about a tenth of an idle node's time. Over half of that was finding a node in the map, which now looks at the node's own place first |
+| 950 processes with TLS, on about 7 cores of a busy machine | `init` | **Never served.** An idle node with two shards needs 4% of a core, so this says nothing about separate machines |
+| 180 processes with TLS, starved | A zone is killed and rebuilt | The longest commit took 7.8 s. At 120 processes 1.7 s. Not traced |
+| 120 processes, starved | Every node restarts | **Healthy only after 61 s.** At 180, after 10 s |
+| 1,005 nodes on separate machines | `status` | 21 s of processor time. It looked for every group's leader among all nodes, once for each node. A survey now finds each once |
+
+Two of the simulator's tests failed at 1,000 nodes through their own setup. Founding the nodes one by one takes seconds there, so some groups were still returning to their first replica, and some nodes had not tried their combiner for 10 s.
+
+**A crowd's handshakes never ended.** In the 61 s the meta group's nodes were not held up, yet others took up to 80 s to reach them. A handshake needs two turns in a node's line of strangers. Once those took longer than
+the diallers' patience, each gave up and dialled again, so the line never shrank and all its work was wasted. More patience in a larger cluster had only moved that point, and a group's own replicas have 1 s at any size.
+The latest stranger now goes first. With 300 diallers that wait 1 s, at a node that runs 5% of the time, two runs of each:
+
+| | Got through | Dials |
+|---|---|---|
+| In turns | 0 and 0, in 15 s | 4,323, 4,294 |
+| The latest first | All, in 11.7 and 10.5 s | 2,209, 1,944 |
+
+A node still shakes hands with callers that have hung up, when it has nothing newer to do.
+
+**Threads.** A store's pools begin with one thread and keep one spare, so a node has 21 where it had about 41. I expected 13. It also has one for each node that it shares a group with, which is 12 with two shards a node.
+
 ## What still grows
 
 The three nodes with a meta replica hear a greeting from every node each second, and the leader a report from every shard each 2.5 s.
+Each node sends a silent fellow the whole map every second. A client keeps two connections to each leader.
