@@ -3,6 +3,7 @@
 //! From a call that has waited long, this goes to all that have asked for the same rows, and on to the rows that those
 //! wait for. One of them must have held something without waiting. Otherwise they wait only for each other.
 
+use super::service::lacks_a_copy;
 use super::{Findings, Promise};
 use crate::history::{History, LockWait};
 use crate::time::{At, MS, Micros, NEVER, SECOND};
@@ -45,7 +46,7 @@ pub fn check(history: &History, timeline: &Timeline, findings: &mut Findings) {
                 .groups()
                 .all(|it| timeline.reached(app, it, since, until) && timeline.failures(it, since, until).count() == 0)
         };
-        if judged.contains(&(root, until)) || !is_calm(root, from) {
+        if judged.contains(&(root, until)) || !is_calm(root, from) || lacks_a_copy(history, timeline, from, until) {
             continue;
         }
         findings.tally.count("judged: long waits");

@@ -10,19 +10,21 @@ use leasehold_proto::{AbortReason, Verdict};
 /// Enough to find a way round several nodes that failed earlier. No lease is shorter.
 const PROMPT: Micros = 2 * SECOND;
 
+/// A call waits for the only sound copy of a range, if that node has been in trouble since it was first needed.
+pub(super) fn lacks_a_copy(history: &History, timeline: &Timeline, started: Micros, until: Micros) -> bool {
+    history.sole_sources.iter().any(|&(node, at)| {
+        let mut seconds = (at..until).step_by(SECOND as usize);
+        at < until && seconds.all(|it| !timeline.never(Trouble::Node(node), it.min(started + SECOND), it + SECOND))
+    })
+}
+
 pub fn check(history: &History, timeline: &Timeline, findings: &mut Findings) {
     for txn in &history.txns {
         for &(started, ended) in txn.prompt_calls.iter().filter(|(started, ended)| ended - started > PROMPT) {
             let (from, until) = (started.saturating_sub(SECOND), started + PROMPT);
             let steady =
                 |it| timeline.reached(txn.app, it, from, until) && timeline.failures(it, from, until).count() == 0;
-            // A call waits for the only sound copy of a range, if that node has been in trouble since it was first needed.
-            let lacks_a_copy = history.sole_sources.iter().any(|&(node, at)| {
-                let mut seconds = (at..until).step_by(SECOND as usize);
-                at < until
-                    && seconds.all(|it| !timeline.never(Trouble::Node(node), it.min(started + SECOND), it + SECOND))
-            });
-            if timeline.groups().all(steady) && !lacks_a_copy {
+            if timeline.groups().all(steady) && !lacks_a_copy(history, timeline, started, until) {
                 findings
                     .broken(Promise::Service, format!("{} waited from {} to {}", name(txn), At(started), At(ended)));
             }
