@@ -36,7 +36,22 @@ The gateway must not say `expired` either, when it loses the application during 
 
 Rust's `run` reported `detached` in place of `unknown`, which hid the token. My first fix looked at the error's cause, which only transient errors have. The test for it showed that.
 
+## What `available` costs
+
+As much as a read, however many baskets share the counter. These are from `published_baskets available`, with three nodes on one core of a busy machine, 500 calls at once, and three runs of 50,000.
+
+| Baskets | Nodes' CPU for `available` | For a `get` of the same row |
+|---|---|---|
+| None | 9, 9, 8 µs | 9, 7, 7 µs |
+| 1,000 | 9, 10, 8 µs | 10, 10, 8 µs |
+| 30,000 | 8, 9, 9 µs | 7, 8, 8 µs |
+
+An answer of zero, which asks about the reservations, was not measured.
+
 ## Checks
+
+In `chaos`, two baskets grow and shrink on a stock of their own while a page polls it. The checker bounds each answer by what the baskets can have had during the call.
+It demands a resumer's net debit at once if the call took under 0.2 s, since a shard asks the primary for longer than that. Seven runs of 60–90 s under faults judged 13,897 answers, of which 5,399 had only one right value, and none was wrong.
 
 The shape `resizing` judges each `available` from both sides. Its first 1,000 seeds judged 195,000, of which 16,000 were beside a hold and had only one right answer, and none failed.
 Ten planted bugs are caught by stories or a unit test. The seeds at first caught only six. The judge excused any transaction that had added to a counter, and counted detaches that never took effect. With neither excuse they catch nine in 35 seeds. They draw no stand-in beside a live hold.

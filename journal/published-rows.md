@@ -52,6 +52,24 @@ The machine was shared with builds, so each cell has three runs.
 The aim was 1.3 times a plain detach. Its time meets that, and its CPU does not: it has a commit of three rows on three replicas in it. The profile is flat, but for 14% in fresh pages.
 Each value is logged three times, in the prepare, in the shard's commit and in the primary's record. Naming the debt in the commit would save one, and was not tried.
 
+### What keeps it above 1.3
+
+`perf` sampled all three nodes through the same runs, with LTO: 149 µs for a plain basket, and 222 for a published one. The aim leaves 45 µs for publishing, and it takes 73.
+
+| Thread | Plain, µs | Published | What the difference is |
+|---|---|---|---|
+| Reactors, in user space | 87 | 137 | The shard's commit, applied on the leader twice and on two followers |
+| Flushes | 0.5 | 13 | Three rows and their change records, on three replicas |
+| I/O and WAL threads, and the kernel's part of the reactors | 59 | 69 | The values, sent and logged |
+
+No function gains more than 6 µs, and that one is `memmove`. The two ordered maps of debts take about 7 µs, and the questions about a publishing hold about 3.
+With [hash maps](patches/debts-in-hash-maps.patch) the profile gave 134 and 192 µs, which is 1.43 for 1.49. Alternate runs on a busy machine could not confirm that: 83–120 and 143–206 µs before, and 80–147 and 156–197 after.
+They also make each copy of the state cost as much as there are debts, so they were left out.
+
+Without any cost for debts or questions it would still be about 1.42. The rest is that of committing three rows, which a plain hold puts off until its sale. Only publishing fewer rows, or cheaper commits for all, would reach 1.3.
+
+### Messages and lapses
+
 A publishing detach sends the same six messages as a plain one, and its commit can share the prepare's log entry. Plain holds and checkouts send and log what they did.
 
 100,000 baskets lapsed over a minute. The feed gave their 300,000 deletions 74 ms after the ttl at the median, 144 ms at p99, and 189 ms at worst.

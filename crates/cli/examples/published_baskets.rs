@@ -1,8 +1,8 @@
-//! What publishing costs a basket of two seats, and how late 100,000 lapses in a minute come in the feed.
+//! What publishing costs a basket of two seats, what `available` costs, and how late 100,000 lapses in a minute come in the feed.
 //!
-//! `cargo run --release --example published_baskets -- target/release/leasehold latency|cpu|lapses`
+//! `cargo run --release --example published_baskets -- target/release/leasehold latency|cpu|available|lapses`
 //!
-//! An idle node polls, so its CPU time counts only with `cpu`, and if the nodes have too few cores to keep up.
+//! An idle node polls, so its CPU time counts only with `cpu` or `available`, and if the nodes have too few cores to keep up.
 
 use leasehold::{Client, Expect, HoldHandle, Range, Since};
 use leasehold_local::{Cluster, Options};
@@ -80,6 +80,39 @@ async fn cost(cluster: &Cluster, db: &Client, baskets: u32, rate: u32) -> Result
     Ok(())
 }
 
+/// Beside a read of the same counter, while ever more baskets have a share in it.
+async fn available(cluster: &Cluster, db: &Client) -> Result<()> {
+    const STOCK: u64 = 1_000_000;
+    let (mut txn, mut baskets) = (db.begin().await?, 0);
+    txn.put("left", STOCK.to_string());
+    txn.commit().await?;
+    for more in [0, 1_000, 29_000] {
+        let reserve = |db: Client| async move {
+            let (asked, mut txn) = (Instant::now(), db.begin().await?);
+            txn.take("left", 1).await?;
+            txn.detach(HOUR).await?;
+            Ok((asked.elapsed(), ()))
+        };
+        if more > 0 {
+            measure(cluster, "take and detach", u32::MAX, (0..more).map(|_| reserve(db.clone()))).await?;
+        }
+        baskets += more;
+        let ask = move |db: Client, reads: bool| async move {
+            let asked = Instant::now();
+            match reads {
+                true => _ = db.begin().await?.get("left").await?,
+                false => anyhow::ensure!(db.available("left").await? == STOCK - baskets, "the answer is wrong"),
+            }
+            Ok((asked.elapsed(), ()))
+        };
+        for reads in [false, true].repeat(3) {
+            let name = format!("{} beside {baskets}", if reads { "get" } else { "available" });
+            measure(cluster, &name, u32::MAX, (0..50_000).map(|_| ask(db.clone(), reads))).await?;
+        }
+    }
+    Ok(())
+}
+
 /// Lateness counts from the call of `detach` plus the ttl, until the feed has given the deletion.
 async fn lapses(cluster: &Cluster, db: &Client) -> Result<()> {
     let filling = Duration::from_secs(1) * BASKETS / PER_SECOND;
@@ -105,7 +138,7 @@ async fn lapses(cluster: &Cluster, db: &Client) -> Result<()> {
 
 fn main() -> Result<()> {
     let [_, binary, what] = &Vec::from_iter(std::env::args())[..] else {
-        anyhow::bail!("give a binary, and latency, cpu or lapses")
+        anyhow::bail!("give a binary, and latency, cpu, available or lapses")
     };
     let dir = tempfile::tempdir()?;
     let cluster = Cluster::start(Options {
@@ -120,6 +153,7 @@ fn main() -> Result<()> {
         match &what[..] {
             "latency" => cost(&cluster, &db, 6_000, 2_000).await,
             "cpu" => cost(&cluster, &db, 30_000, u32::MAX).await,
+            "available" => available(&cluster, &db).await,
             _ => lapses(&cluster, &db).await,
         }
     })
