@@ -25,14 +25,17 @@ So links return exponentially once the way is clear, and only as fast as handsha
 
 ## Figures
 
-`scripts/starved-client 60 4000`, on a busy machine, with 100 transactions a second. The second pair ran side by side.
+`scripts/starved-client 60 KBIT`, on a busy machine, with 100 transactions a second. Each cell has the build before, and then the one after. The first and third pairs ran side by side.
 
-| Build | Connections asked for | Commits | Refused | Leases lost |
+| kbit/s | Connections asked for | Commits, once the link is back | Refused | Leases lost |
 |---|---|---|---|---|
-| Before | 49,910 and 59,930 | Next to none for over 20 s | 2,157 and 2,295 | 331 and 10 |
-| After | 2,502 and 2,635 | Back 3 s after the link | 551 and 376 | 92 and 86 |
+| 4,000 | 59,930; 2,635 | Next to none for 23 s; back after 3 s | 2,295; 376 | 10; 86 |
+| 4,000 | 49,910; 2,502 | Next to none for 20 s; back after 3 s | 2,157; 551 | 331; 92 |
+| 8,000 | 27,696; 1,554 | Back after 7 s; after 2 s | 271; 95 | 48; 101 |
 
 ## What it costs, and what is left
 
 - A client with hundreds of links finds the end of a long cut later. In the test's model 2,000 links take under a second. One node that returns while hundreds stay silent waits for its turn, which can take many seconds.
-- **That link stays full.** Checkouts took 7 to 18 s for the rest of the run, and commits sank to half. I did not trace what fills it. Heartbeats and searches that go to every replica have no budget for the whole client.
+- **More leases were lost in two pairs of three.** The link carried next to nothing for a whole lease, so none was promised. I did not trace whether the knocks had saved some, or whether those failed as `unavailable` first.
+- At 4,000 kbit/s the link stays full, and checkouts take 7 to 18 s to the end. That link is barely enough anyway: with no starving they took up to 3.4 s. At 8,000 they are back to 25 ms after 6 s.
+- Heartbeats and searches that go to every replica still have no budget for the whole client. None of this has run on a fleet.

@@ -54,7 +54,8 @@ On a quiet machine, in turn with 0.4.1. The new build had the window that grew b
 No lease was lost. In the first, checkouts from just before the burst had a p99 of 0.3-1.5 s, against 3.6-4.6. Over the whole night 0.4.1 still committed more, since it went on for seconds after the burst.
 With the present window, side by side on a busy machine, the last made 862, against 727 for 0.4.1 and 309 before these changes. Alone it made 2,439. The 862 had not recovered 10 s after the burst, and 0.4.1 had.
 
-`scripts/stall` stops real nodes as the simulator's scenes do. A quiet machine was not free, so it has no figures yet.
+`scripts/stall` stops real nodes as the simulator's scenes do. It ran once, at 8,000 a second, beside the build before, on a machine with a load of 120. The stop of 2 s refused 21,500 before, and none now.
+After the slow 2 s both builds refused until the end, 115,000 and 54,000. I think that their cores could no longer carry the rate, but did not check. The old build's audit also found eight rows still locked, which I did not trace.
 
 ## What failed
 
