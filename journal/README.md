@@ -62,6 +62,7 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 - [congested-links](congested-links.md): A follower replaces a congested leader after proving its own link.
 - [one-owner-of-health](one-owner-of-health.md): One module judges a node's health and picks a successor.
 - [steal-time](steal-time.md): A leader steps down if its host keeps taking its processor time.
+- [regions](regions.md): The operator lists the zones that should lead, and distance is no slowness.
 - [one-ranking](one-ranking.md): One measure and one ranking choose every leader, in place of the earlier rules for slow nodes.
 - [leaders-follow-capacity](leaders-follow-capacity.md): Where every host takes time, a group goes to the node that has room for it.
 - [cost-of-a-change-of-leader](cost-of-a-change-of-leader.md): Each step of a transfer and an election, timed.

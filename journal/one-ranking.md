@@ -100,4 +100,4 @@ The rest is the purpose of the change: a starved node no longer keeps a group th
 - A processor that is merely slower is found by its queue, in 1.5 to 2 s. At a quarter of the speed some checkouts then take over 1.5 s. `drawn_nights_refuse_and_delay_nobody_and_change_no_leader_needlessly` is expected to fail.
 - It ignored how full a follower is. [leaders-follow-capacity.md](leaders-follow-capacity.md) amends that.
 - The late handoffs on starved, stuttering and slow-disk nodes are unchanged, and their tests still fail. There every replica is equally slow, so no choice of leader helps.
-- An operator's order of zones would be the first key of `best` in `health/ranking.rs`, a `Term` before `Delay`, and a filter in the census. Until then, of three zones that are equally far apart, any may lead.
+- An operator's order of zones [has since become a term](regions.md).
