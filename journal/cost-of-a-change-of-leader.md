@@ -52,7 +52,7 @@ In one, a few calls took up to 99 ms, and the slowest had waited 95 ms in its co
 
 The code has a cause that fits. A coordinator that goes through a relay may hear of the new leader before the relay does. The relay then says that it has no leader, and the route is lost again.
 The search is not due for 100 ms, and the relay's own word of the leader was ignored, since its term was no news. That word now reopens the route.
-A test of the router shows both. I did not time it again on real processes.
+A test of the router shows both. I did not time it again on real processes. `patches/forced-transfers.patch` would, with and without the change.
 
 ## Not built
 

@@ -70,7 +70,7 @@ The usual host's stalls set that p99, and a commit also needs the second best of
 
 ## A processor that is merely slower
 
-Seeds 3 and 15 of `straggling` now pass. Seeds 6, 21 and 23 fail, each with a slower processor beside a lost zone. Waiting out the queue between two shards had made 23 worse, so a queue's growth now says how many must go at once.
+Seeds 3 and 15 of `straggling` now pass. Of the first 40, seeds 6, 21 and 23 fail, each with a slower processor beside a lost zone. Waiting out the queue between two shards had made 23 worse, so a queue's growth now says how many must go at once.
 A queue that grows by a fifth of the time counts after half a second.
 
 | The slowest checkout, ms | Seed 6 | 21 | 23 |
@@ -105,6 +105,20 @@ A shard with under two calls a second sits out 8 s of steal, unless a replica is
 | Now | 18,386 | 1,176 | 2,227 |
 
 The ranking's own changes are no longer more than 0.4.1's. The total is still 1.4% higher, and unrelated changes move it by about that much.
+
+## Seeds
+
+At 7e761992 about 3,000 new seeds of `sick` and about 2,700 of `stormy` ran, from 3,100,000 on. The counts are estimates from processor time. Three failed, and so did two of the first 1,500 of `sick`.
+
+| Seed | Broke | Cause |
+|---|---|---|
+| `sick` 3102438 | A shard had no leader in time | It was handed back to even the counts, to a node whose link had begun to fill 0.6 s before. That leader was replaced after 1.2 s. A node takes a second to notice its link. Not fixed |
+| `sick` 3102973 | Calls waited 2.2 to 2.7 s | One node's link was congested, beside moves and damaged rows. Not traced |
+| `stormy` 3100944 | A holder that "kept reaching" its shard lost its lease | It had heard no node for 2.4 s, with a lease of 2 s, while the shard had no leader. The expiry was logged 3 s later. The check probably looks back too little. Not confirmed |
+| `sick` 1487 | Reads got no answer | The only sound copy of their rows was behind a link of 4,000 bytes a second, and they were mended as soon as that ended. The check excuses this only for a node that is down |
+| `sick` 1112 | The audit met a damaged row | Both replicas that had applied entry 86 were damaged there, and the third was at entry 50. The simulated operator did not give the row up. Why not is not traced |
+
+`sick` 700565 passes at that commit. Its earlier failure stays untraced.
 
 ## Open
 
