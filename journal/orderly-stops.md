@@ -22,6 +22,8 @@ The meta group logs the use of a bond's receipt, so a start by a last receipt no
 
 ## The price
 
+This wait, and the voided marker before `finalize`, are outages that 0.4.1 does not have. They count as [open bugs](bugs/stop-beside-a-silent-peer.md).
+
 Take a replica A that has stopped, and its peers B and C. These two runs look the same to A and B:
 
 1. C is dead. A starts without its marker.
