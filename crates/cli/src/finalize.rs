@@ -14,7 +14,7 @@ use crate::inspect::survey::{Absence, Survey};
 use crate::output;
 use crate::spelling::spell;
 use crate::target::{Dialler, Target};
-use anyhow::{Result, bail, ensure};
+use anyhow::{Result, ensure};
 use leasehold_proto::format::NEWEST;
 use leasehold_proto::limits::MAX_LEASE_MS;
 use leasehold_proto::{Command, Format, META, OldClient};
@@ -24,6 +24,9 @@ use std::time::{Duration, Instant};
 
 /// How long the replicas get to hear of it, and of each other.
 const PATIENCE: Duration = Duration::from_secs(10);
+
+const UNENDED: &str = "the upgrade has not ended: until it has, two folders that are put back from copies can lose commits. \
+                       See `leasehold status`, and run `leasehold finalize` again";
 
 /// End an upgrade: let the cluster use the new build's format. No node can go back afterwards
 #[derive(clap::Args)]
@@ -52,7 +55,12 @@ fn finalize(args: &Args) -> Result<String> {
     }
     let format = Some(formats::newest(&survey)).filter(|&newest| newest > survey.map.format).unwrap_or(NEWEST);
     if survey.map.format >= format {
-        wait_for_replicas(&dialler, survey, format)?;
+        // Nothing records that a cluster was created in its format, or that its upgrade has ended.
+        ensure!(
+            replicas_confirm(&dialler, survey, format),
+            "the cluster has format {format} already, but not every replica confirms that. If it was created in that format, or \
+             `leasehold finalize` has succeeded since, there is nothing to finalize. Otherwise {UNENDED}"
+        );
         return Ok(format!("The cluster has format {format} already."));
     }
     let mut obstacles = obstacles(&survey, format, args);
@@ -68,22 +76,20 @@ fn finalize(args: &Args) -> Result<String> {
         ));
     }
     tell_meta(&dialler, Command::Finalize(format))?;
-    wait_for_replicas(&dialler, survey, format)?;
+    ensure!(replicas_confirm(&dialler, survey, format), "the cluster has format {format}, but {UNENDED}");
     Ok(format!("The cluster has format {format}."))
 }
 
-fn wait_for_replicas(dialler: &Dialler, mut survey: Survey, format: Format) -> Result<()> {
+/// Waits for them, and names the nodes of those that do not.
+fn replicas_confirm(dialler: &Dialler, mut survey: Survey, format: Format) -> bool {
     let deadline = Instant::now() + PATIENCE;
     loop {
         let awaited = awaited(&survey, format);
         if awaited.is_empty() {
-            return Ok(());
+            return true;
         } else if Instant::now() >= deadline {
             awaited.iter().for_each(|what| output::note(format_args!("{what}")));
-            bail!(
-                "the cluster has format {format}, but the upgrade has not ended: until it has, two folders that are put back from \
-                 copies can lose commits. See `leasehold status`, and run `leasehold finalize` again"
-            );
+            return false;
         }
         std::thread::sleep(POLL);
         survey = Survey::take(dialler).unwrap_or(survey);

@@ -215,3 +215,19 @@ fn finalize_does_not_succeed_before_every_replica_has_heard_its_peers() {
     site.cluster.restart(2).unwrap();
     site.ok(finalize);
 }
+
+/// The command cannot tell this cluster from the one above.
+#[test]
+fn finalize_does_not_claim_an_upgrade_of_a_new_cluster_that_has_a_node_down() {
+    let mut site = Site::start(3, 2);
+    assert!(site.ok(&["finalize"]).contains("already"));
+    site.cluster.kill(2);
+    let refusal = site.refused(&["finalize"]);
+    assert!(refusal.contains(&format!("Node {} does not answer", site.cluster.node(2).address)), "{refusal}");
+    let (own_case, _) = refusal.split_once("Otherwise").expect(&refusal);
+    assert!(
+        own_case.contains("If it was created in that format") && own_case.contains("nothing to finalize"),
+        "{refusal}"
+    );
+    assert!(!own_case.contains("lose commits"), "{refusal}");
+}
