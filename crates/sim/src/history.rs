@@ -57,8 +57,8 @@ pub struct History {
     pub stranded: Vec<(leasehold_proto::GroupId, leasehold_proto::NodeId, leasehold_machine::rows::Hole)>,
     /// Each range that was damaged, and whether all the shard's replicas were up and level then.
     pub damage: Vec<(leasehold_proto::GroupId, leasehold_machine::rows::Hole, bool)>,
-    /// When a replica found damage that only this node could mend.
-    pub sole_sources: Vec<(leasehold_proto::NodeId, Micros)>,
+    /// When a replica of the group found damage that only this node could mend.
+    pub sole_sources: Vec<(GroupId, leasehold_proto::NodeId, Micros)>,
     /// When a shard called a key damaged, while the replicas that may have had a sound copy were away.
     pub last_copies: Vec<(leasehold_proto::GroupId, Option<Key>, Micros)>,
     /// The holds that an application has asked to roll back or to settle.

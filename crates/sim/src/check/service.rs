@@ -5,17 +5,18 @@ use crate::history::History;
 use crate::time::{At, Micros, SECOND};
 use crate::trouble::{Timeline, Trouble};
 use leasehold_coordinator::Error;
-use leasehold_proto::{AbortReason, Verdict};
+use leasehold_proto::{AbortReason, GroupId, Verdict};
 
 /// Enough to find a way round several nodes that failed earlier. No lease is shorter.
 const PROMPT: Micros = 2 * SECOND;
 
-/// A call waits for the only sound copy of a range, if that node has been in trouble since it was first needed.
-pub(super) fn lacks_a_copy(history: &History, timeline: &Timeline, started: Micros, until: Micros) -> bool {
-    history.sole_sources.iter().any(|&(node, at)| {
+/// The groups whose calls wait for the only sound copy of a range. Its node has been in trouble since it was first needed.
+pub(super) fn lacking_a_copy(history: &History, timeline: &Timeline, started: Micros, until: Micros) -> Vec<GroupId> {
+    let troubled = history.sole_sources.iter().filter(|&&(_, node, at)| {
         let mut seconds = (at..until).step_by(SECOND as usize);
         at < until && seconds.all(|it| !timeline.never(Trouble::Node(node), it.min(started + SECOND), it + SECOND))
-    })
+    });
+    troubled.map(|&(group, ..)| group).collect()
 }
 
 pub fn check(history: &History, timeline: &Timeline, findings: &mut Findings) {
@@ -24,7 +25,7 @@ pub fn check(history: &History, timeline: &Timeline, findings: &mut Findings) {
             let (from, until) = (started.saturating_sub(SECOND), started + PROMPT);
             let steady =
                 |it| timeline.reached(txn.app, it, from, until) && timeline.failures(it, from, until).count() == 0;
-            if timeline.groups().all(steady) && !lacks_a_copy(history, timeline, started, until) {
+            if timeline.groups().all(steady) && lacking_a_copy(history, timeline, started, until).is_empty() {
                 findings
                     .broken(Promise::Service, format!("{} waited from {} to {}", name(txn), At(started), At(ended)));
             }

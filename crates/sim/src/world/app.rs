@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 /// Coordinators' ids count up from this, so that a trace shows whose a transaction is.
-const FIRST_ID: u64 = 0xc000;
+pub const FIRST_ID: u64 = 0xc000;
 
 pub(super) struct App {
     pub process: Process,

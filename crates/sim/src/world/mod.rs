@@ -24,6 +24,8 @@ mod sickness;
 mod upgrade;
 mod witness;
 
+#[cfg(test)]
+pub use app::FIRST_ID;
 pub use busy_host::BusyHost;
 pub use capacity::Capacity;
 pub use consumer::Habits;

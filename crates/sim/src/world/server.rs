@@ -291,7 +291,7 @@ impl World {
         let sole = Vec::from_iter(lost(id).into_iter().filter_map(|hole| {
             let replicas = self.newest_map().replicas(group).iter().copied();
             let mut sound = replicas.filter(|&node| !lost(node).iter().any(|it| it.overlaps(&hole)));
-            Some((sound.next()?, self.now)).filter(|_| sound.next().is_none())
+            Some((group, sound.next()?, self.now)).filter(|_| sound.next().is_none())
         }));
         self.history.sole_sources.extend(sole);
     }
