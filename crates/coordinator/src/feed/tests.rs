@@ -102,6 +102,16 @@ fn memory_stays_bounded_when_rows_suddenly_grow_and_calls_are_lost() {
     assert!(most_bytes < 2 * PAGES_IN_BATCHES * page, "{most_bytes}");
 }
 
+/// Commits come so fast that the batches get the most room, which is the manual's 512 MiB with whole pages.
+#[test]
+fn memory_stays_within_the_largest_room_when_rows_suddenly_grow_in_a_fast_feed() {
+    let (page, value) = (32 << 10, |number| if number / 3_000 % 3 == 2 { &[0; 20_000][..] } else { &[0; 10] });
+    let Cost { most_bytes, .. } =
+        Shards { count: 5, commits: 20_000, gap: 110, value }.consume(page, |call| call % 7 == 0);
+    let room = MOST_STRETCH * PAGES_IN_BATCHES * page;
+    assert!((room..room + PAGES_IN_BATCHES * page).contains(&most_bytes), "{most_bytes}");
+}
+
 /// The peak's feed and its pages, both at a sixteenth. Every shard stands still for a second in 40, and answers in 20 ms otherwise.
 #[test]
 fn a_consumer_keeps_up_although_some_shard_is_always_slow() {
