@@ -231,6 +231,7 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 - [fleet-6](fleet-6.md): Twice the peak on the full fleet.
 - [fleet-7](fleet-7.md): I/O threads and the ranking on twelve machines, where no goal was met.
 - [cost-of-0.4.1](cost-of-0.4.1.md): What the fixes after 0.4.0 cost the sale night.
+- [seeds-that-fail](bugs/seeds-that-fail.md): Seeds of `sick`, `stormy` and `regions` that still fail, and a planted bug that no test catches.
 - [seeds-under-stricter-judges](seeds-under-stricter-judges.md): What new seeds found once the judges excused less.
 - [cost-of-format-8](cost-of-format-8.md): The sale night before and after the fixes of format 8.
 - [where-the-time-goes](where-the-time-goes.md): The sale night at full size beside its limit, by phase, step and machine.
