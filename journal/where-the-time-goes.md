@@ -57,3 +57,7 @@ Pairs are p50 / p99 in ms.
 ## What I got wrong
 
 I expected two shards for each node to beat one for three, since more machines lead. They refused fewer and had a shorter tail, but a longer median.
+
+## After the changes
+
+**The question.** What did the oracle's change, leaders that follow capacity, the longer tolerance and the budget for dials gain at this size? Does a consumer of the whole feed keep up? Do the clients survive a restart of every node?
