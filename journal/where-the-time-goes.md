@@ -61,3 +61,34 @@ I expected two shards for each node to beat one for three, since more machines l
 ## After the changes
 
 **The question.** What did the oracle's change, leaders that follow capacity, the longer tolerance and the budget for dials gain at this size? Does a consumer of the whole feed keep up? Do the clients survive a restart of every node?
+
+**A calm checkout is now 1.7 times its limit, where it was 2.3. Nothing else is shown to be better,** and the lost zone still refuses hundreds of thousands.
+
+These were other machines of the same sizes, whose hosts took 14% and not 12%. The new build, a9bd8fa1, is 2d14266a with the budget for dials. All runs had 360 shards and 300,000 a second, in this order. Every audit passed. It took 305 core-hours.
+
+| Build and scene | Checkout | Its limit | Typical lock, commit | Refused | Leases lost |
+|---|---|---|---|---|---|
+| New, calm, 40 s with cuts | **91 / 459** | **54 / 128** | 40, 50 | 91, all for a client's own link | None |
+| New, on the same data, with a zone cut off for about 25 of 50 s, and a consumer | 173 / refusals | 77 / 518 during the cut | 79, 89 | **365,868** | None |
+| New, a third night, with the zone and no consumer, until second 48 | 120-1,150 / refusals | 104 / 579 | | **1.6 million** | |
+| The same night's last 27 s, after every node was killed and restarted | | | | **6.6 million.** It made 45,000 commits a second, and did not recover | 1,157 in the night |
+| cc10109e on new data, with the zone, 45 s | 242 / refusals | 70 / 184 | 121, 115 | **300,027** | None |
+
+| The calm night: seconds until machines had finished | Half | 90% | Last | Storage, % as above | Coordinators | Cores that the last one's host took |
+|---|---|---|---|---|---|---|
+| Loading | 20.7 | 22.0 | 23.6 | 5, 9, 13, 1, 18, 54 | 2, 1, 8, 0, 11, 78 | 0.7 |
+| The night | 40 | 40 | 40 | 10, 7, 27, 2, 14, 39 | 11, 5, 26, 0, 14, 44 | |
+| The last payments | 14.6 | 17.0 | 23.8 | 3, 3, 13, 1, 9, 70 | 2, 1, 7, 0, 6, 85 | None |
+| Auditing | 3.7 | 3.9 | 4.6 | 6, 4, 11, 0, 8, 71 | 2, 1, 11, 0, 6, 79 | 0.7 |
+
+The old build refused five times as many here as on the first machines, so the hosts matter more than the builds. The new build had no night with a lost zone on new data, so the two are not fairly compared. It may be worse.
+Each night on the same data began worse than the one before, with a p99 of 0.5, 1.2 and 3 s before any fault. I do not know why.
+
+The consumer had four parts, on four machines. It printed about a quarter of the commits, and **fell at least 40 s behind** in a minute.
+
+## What stands in the way
+
+- **The hosts and the tunnel.** At this load a store that cost nothing would have a p99 of 100 to 128 ms. With a zone away, the slowest hundredth of bare round trips took 80 to 240 ms. Only fewer packets can lower that.
+- **A lost zone sets off work that the survivors cannot afford.** About 250 replicas began to move and 93 snapshots were sent, as slow last followers were replaced. That rule suits one slow machine, and not a third of them at once. Read-ahead threads on a tenth of the nodes stood in the queue for over a core.
+- **Overload feeds itself.** After the restart the cluster made a sixth of its commits for as long as the load lasted, mostly refusing for `majority` and `lasting_queue`.
+- **Leaders stay uneven.** 64 nodes led nothing, with a median steal of one core, and 51 led four to six. Two of those, with little steal, refused the most when the zone went.

@@ -4,6 +4,7 @@ import contextlib
 import socket
 import threading
 import time
+import weakref
 from collections.abc import Callable
 from typing import Self
 
@@ -82,6 +83,12 @@ class Proxy:
             with contextlib.suppress(OSError):
                 one.shutdown(socket.SHUT_RDWR)
             one.close()
+        # Another case could otherwise get the port, and lead this one's client to a gateway that works.
+        self._sockets = [placeholder := socket.socket()]
+        placeholder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        with contextlib.suppress(OSError):
+            placeholder.bind(("127.0.0.1", int(self.address.rpartition(":")[2])))
+        weakref.finalize(self, placeholder.close)
         self.heal()
 
     def take(self, near: socket.socket) -> None:

@@ -10,3 +10,10 @@ A nested call at each of the 487 bytecode steps of a `get`, as a handler would m
 It also never ends if a handler's call fails inside a finalizer, where Python drops the error, since only the handler sets the next timer. A host that times out now leaves the stacks of its threads in the failure.
 
 **The checks that run side by side are unlikely to be the cause.** The suite in TypeScript, with 24 jobs, used 3.0 cores on average for 81 s. The other languages were not measured.
+
+## Two more, at a load of 240
+
+Both causes are from reading. Neither failure has been repeated.
+
+- `a_gateway_dies_with_the_answer_to_a_commit` expected `unknown`, and the commit succeeded, which was true. The only way that I can see is that another case got the closed proxy's port, and led the client to a gateway of the same cluster. A closed proxy now keeps its port.
+- `test_a_watch_keeps_moving_while_all_its_gateways_are_cut_off` expected a watch to leave its gateway in the very message that reports the stall. If the first gateway's message is late, the report comes before the second has had its time. It now requires a move between any two reports.

@@ -92,10 +92,19 @@ def test_a_watch_keeps_moving_while_all_its_gateways_are_cut_off(
         commits = app.watch(prefix=key)
         for proxy in links:
             proxy.replies.clear()
+        # A report comes with a move only if the gateways' messages are punctual.
+        drop, left = commits._inner._drop, list[object]()
+
+        def leave() -> None:
+            left.extend(filter(None, [commits._inner._open]))
+            drop()
+
+        monkeypatch.setattr(commits._inner, "_drop", leave)
         for _ in range(2):
+            left.clear()
             with pytest.raises(leasehold.Unavailable):
                 next(commits)
-            assert commits._inner._open is None, "it has stayed at one"
+            assert left, "it has stayed at one"
 
 
 def test_a_name_goes_on_after_what_was_acknowledged_and_not_after_what_was_sent(db: leasehold.Client, key: str) -> None:
