@@ -64,7 +64,7 @@ I expected two shards for each node to beat one for three, since more machines l
 
 **A calm checkout is now 1.7 times its limit, where it was 2.3. Nothing else is shown to be better,** and the lost zone still refuses hundreds of thousands.
 
-These were other machines of the same sizes, whose hosts took 14% and not 12%. The new build, a9bd8fa1, is 2d14266a with the budget for dials. All runs had 360 shards and 300,000 a second, in this order. Every audit passed. It took 305 core-hours.
+These were other machines of the same sizes, whose hosts took 14% and not 12%. The new build, a9bd8fa1, is a merge that differs from 2d14266a by a few lines of the ranking. All runs had 360 shards and 300,000 a second, in this order. Every audit passed. It took 305 core-hours.
 
 | Build and scene | Checkout | Its limit | Typical lock, commit | Refused | Leases lost |
 |---|---|---|---|---|---|
