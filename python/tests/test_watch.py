@@ -93,18 +93,20 @@ def test_a_watch_keeps_moving_while_all_its_gateways_are_cut_off(
         for proxy in links:
             proxy.replies.clear()
         # A report comes with a move only if the gateways' messages are punctual.
-        drop, left = commits._inner._drop, list[object]()
+        drop, left = commits._inner._drop, list[str]()
 
         def leave() -> None:
-            left.extend(filter(None, [commits._inner._open]))
+            if stream := commits._inner._open:
+                left.append(stream[0].endpoint.address)
             drop()
 
         monkeypatch.setattr(commits._inner, "_drop", leave)
         for _ in range(2):
-            left.clear()
+            before = len(left)
             with pytest.raises(leasehold.Unavailable):
                 next(commits)
-            assert left, "it has stayed at one"
+            assert len(left) > before, "it has stayed at one"
+        assert len(set(left)) == 2
 
 
 def test_a_name_goes_on_after_what_was_acknowledged_and_not_after_what_was_sent(db: leasehold.Client, key: str) -> None:
