@@ -129,3 +129,22 @@ def test_a_large_transaction_passes_nginxs_size_limit_although_new_streams_reach
             for name in "ab":
                 txn.put(key + name, bytes(700_000))
             assert txn.lock([key + "a"]) == [bytes(700_000)]
+
+
+def test_a_commit_that_only_checks_reads_is_not_in_doubt_when_its_application_falls_silent(
+    cluster: Cluster, spawn: Spawn, key: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with contextlib.ExitStack() as stack:
+        links = {node: stack.enter_context(Proxy(node)) for node in cluster.endpoints.split(",")}
+        monkeypatch.setenv("LEASEHOLD_ROUTES", ",".join(f"{node}={via.address}" for node, via in links.items()))
+        gateway = MeteredGateway(spawn, cluster.endpoints)
+        way = stack.enter_context(Proxy(gateway.address))
+        app = stack.enter_context(leasehold.Client(way.address, lease=3, timeout=60))
+        txn = app.transaction(serializable=True)
+        txn.get(key)
+        for link in links.values():
+            link.cut()
+        threading.Timer(1, way.cut, ["requests"]).start()
+        with pytest.raises(leasehold.Error) as failure:
+            txn.commit()
+        assert failure.value.transient, failure.value

@@ -153,7 +153,7 @@ async fn run(
     let mut long_lock = LongLock::new(write_room.clone());
     // The latest error, and the ping in front of it.
     let mut failed: Option<(api::Error, u64)> = None;
-    let (mut retry, mut is_fresh) = (Retry::default(), !resumes);
+    let (mut retry, mut is_fresh, mut has_written) = (Retry::default(), !resumes, resumes);
     loop {
         let Received { request, echoed } = match link.next().await {
             Ok(received) => received,
@@ -167,6 +167,7 @@ async fn run(
             return ended(api::Error { message, ..error });
         }
         let (after, is_first) = (request.after, std::mem::take(&mut is_fresh) && request.writes.is_empty());
+        has_written |= writes_rows(&request);
         let applied = async { long_lock.join(apply_writes(&mut txn, request, &mut kept, &mut scans).await?) };
         let call = match link.during(applied).await {
             Ok(Ok(Some(call))) => call,
@@ -204,8 +205,14 @@ async fn run(
                 }
             }
             Call::Commit(_) => {
-                let Ok(result) = link.during(commit(service, &mut txn, after)).await else {
-                    return unknown("the stream failed during the commit; ask for its outcome");
+                // Otherwise it only checks its reads, which leaves nothing in doubt.
+                let has_outcome = has_written || txn.identity().is_some();
+                let result = match link.during(commit(service, &mut txn, after)).await {
+                    Ok(result) => result,
+                    Err(_) if has_outcome => {
+                        return unknown("the stream failed during the commit; ask for its outcome");
+                    }
+                    Err(why) => return gone(why),
                 };
                 if result.is_ok() {
                     metrics.commits.observe(started.elapsed().as_secs_f64());
@@ -299,9 +306,12 @@ async fn catch_up<T>(timestamp: impl Future<Output = leasehold::Result<T>>) {
     }
 }
 
-fn changes_rows(request: &Request) -> bool {
+fn writes_rows(request: &Request) -> bool {
     request.writes.iter().any(|write| write.scan.is_none())
-        || matches!(request.call, Some(Call::Commit(_) | Call::Detach(_)))
+}
+
+fn changes_rows(request: &Request) -> bool {
+    writes_rows(request) || matches!(request.call, Some(Call::Commit(_) | Call::Detach(_)))
 }
 
 /// Returns the request's call.
