@@ -234,6 +234,7 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 - [seeds-that-fail](bugs/seeds-that-fail.md): Seeds of `sick`, `stormy` and `regions` that still fail, and a planted bug that no test catches.
 - [seeds-under-stricter-judges](seeds-under-stricter-judges.md): What new seeds found once the judges excused less.
 - [cost-of-format-8](cost-of-format-8.md): The sale night before and after the fixes of format 8.
+- [stragglers-against-0.4.1](stragglers-against-0.4.1.md): A slow node and a lost zone refuse nobody, at a cost in processor time.
 - [where-the-time-goes](where-the-time-goes.md): The sale night at full size beside its limit, by phase, step and machine.
 - [a-thousand-machines](a-thousand-machines.md): 1,005 nodes on 471 machines, where the nodes held and the clients collapsed.
 - [roofline](roofline.md): A transaction's processor time, its floor, and what each small change gained.
