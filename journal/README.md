@@ -3,7 +3,7 @@
 Each entry is one design decision: the problem, the options with their numbers, the wrong guesses, and why one was chosen.
 An entry describes the code as it was then. The [manual](../README.md#manual) describes it as it is.
 
-[bugs/](bugs) has a report on each bug, with its cause, its fix and its test. The open ones are the README's [known issues](../README.md#known-issues).
+[bugs/](bugs) has a report on each bug, with its cause, its fix and its test. The open ones are the [known issues](../docs/known-issues.md).
 [patches/](patches) has the code of options that lost.
 
 ## Transactions and timestamps
