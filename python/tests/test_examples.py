@@ -1,6 +1,7 @@
 """The examples run as they stand, and say what they should."""
 
 import os
+import re
 import runpy
 import subprocess
 import sys
@@ -17,6 +18,13 @@ def run(cluster: Cluster, name: str) -> list[str]:
     example = Path(__file__).parents[1] / "examples" / name
     environment = {**os.environ, "LEASEHOLD_GATEWAY": cluster.gateway}
     return subprocess.check_output([sys.executable, example], env=environment, text=True).splitlines()
+
+
+def test_the_readmes_basket_and_webhook_print_what_its_comments_say(cluster: Cluster) -> None:
+    [code] = re.findall(r"```python\n(.*?)```", (Path(__file__).parents[2] / "README.md").read_text(), re.DOTALL)
+    environment = {**os.environ, "LEASEHOLD_GATEWAY": cluster.gateway}
+    printed = subprocess.check_output([sys.executable, "-c", code], env=environment, text=True).splitlines()
+    assert printed == re.findall(r"print\(.*\)  # (.*)", code) == ["b'held'", "b'sold to ann'"]
 
 
 def test_checkout(cluster: Cluster) -> None:
