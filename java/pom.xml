@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>leasehold</groupId>
   <artifactId>leasehold</artifactId>
-  <version>0.4.1</version>
+  <version>0.5.0</version>
   <description>The client of Leasehold, a transactional key-value store whose row locks are leases</description>
 
   <properties>

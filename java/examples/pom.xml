@@ -14,7 +14,7 @@
     <dependency>
       <groupId>leasehold</groupId>
       <artifactId>leasehold</artifactId>
-      <version>0.4.1</version>
+      <version>0.5.0</version>
     </dependency>
   </dependencies>
 
