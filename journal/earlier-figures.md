@@ -9,8 +9,8 @@ answer. [benchmarks.md](../docs/benchmarks.md) defines the workloads. Commands a
 "One machine" is a 32-core AMD EPYC virtual machine with one ext4 disk, where 3 nodes with 12 shards and the driver talk
 over loopback. Two such machines differed by 30% on the same build, so compare only figures from one table.
 
-Each section names its builds, or its journal file does. Every build before 147d8e0 had rare bugs that broke a promise, which the
-[changelog](../CHANGELOG.md) lists. Only one series below is of code that has all those fixes.
+Each section names its builds, or its journal file does. Every build before 147d8e0 had rare bugs that broke a promise, which
+[the bug reports](bugs) describe. Only one series below is of code that has all those fixes.
 
 ## Against PostgreSQL
 
