@@ -1,4 +1,4 @@
-//! The history format: one JSON object a line. `docs/history.md` is its reference.
+//! The history format: one [`Event`] a line, as JSON. `docs/history.md` has the rules for a client that records one.
 //!
 //! Invariant: a request's line is written before the request is made, and a reply's line after it
 //! has arrived. So whatever the store did for a call, it did between the two recorded times, and a
