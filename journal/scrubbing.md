@@ -43,3 +43,19 @@ On an otherwise idle 32-core machine, a 60 s sale night of 15,000 a second ran o
 | Passes without a break | 9.4 / 22.0 | 8.5 / 13.1 | 9.1 / 39.1 |
 
 So passes at full speed add about 2 ms to the median, and the p99's medians are 21 and 22. The daily pass was not timed by itself.
+
+## The cost of upkeep
+
+For one store of 2.3 GB with 4 million rows written in random order, on a virtual disk that other work was using:
+
+| | |
+|---|---|
+| A scrub on demand | 210 MB/s |
+| Mending a block or a value, without the network | 30 to 50 ms |
+| Mending a lost table, without the network | 230 MB/s |
+| Forking it for a split | 4 ms in the node's loop |
+| Both halves dropping each other's rows | 63 s |
+
+```sh
+cargo run --release -p leasehold-store --example upkeep -- --dir /mnt/ssd
+```
