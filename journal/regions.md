@@ -104,3 +104,16 @@ Of 3,000 seeds from 2,000,000 four fail, and of the first 710 from 1,000,000 fiv
 - Groups still drift to a worse zone where all nodes are starved alike, and return only after their rests.
 - A client that is cut off from a node finds that out for each shard in turn. From a distance that takes a second each.
 - In a large cluster a node has one request to the oracle on its way at a time, which should add half a round trip to a timestamp. That is not measured.
+
+## The rules as built
+
+A zone's *rank* is its place in the list. The zones that are left out come last. Its *distance* is the quickest round trip with any of its nodes in the last five to ten minutes.
+
+| | With a list |
+|---|---|
+| Replicas | Each group gets one in each of the three best zones, and they [move](../docs/growing.md#where-replicas-and-leaders-go) there if need be. A fourth zone gets none. |
+| Leaders | A group goes to a follower of a better rank once that has kept up for 1.5 s. It never goes to a worse rank to even the counts. |
+| Elections | The better rank stands first, unless its node is slow or rests. Any replica can still win. |
+| A slow leader | Distance does not count as [delay](../docs/replication.md#who-leads). But a follower of a worse rank adds its distance to its own, and as much as its commits would take longer. It gets a group for a queue only once calls wait 0.1 s. |
+| A node that has failed as a leader | It keeps groups out of its zone for 45 s, or for a minute after a queue. Each further failure doubles that. One outage costs no time, and repeating `lead-from` forgives all earlier failures. |
+| A zone that is away past `--dead-after` | Its replicas are rebuilt in the worst zone that is left, so that commits still cross regions. They move back when it returns. |
