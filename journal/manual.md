@@ -42,3 +42,35 @@ Running the recipes found more than reading them. The runbook for an unsafe reco
 surviving shards, so that list had eight deletions of seats that had been sold, and the linked page's next step would have carried them out.
 
 Links and anchors are checked in CI by `lychee`, in 0.1 s after 7 s to install it. A script of our own had to copy GitHub's rule for anchors.
+
+## Cutting it for 0.5.0
+
+By 4b92809c `docs/` had 48,694 words, against 34,469 in 0.4.1. Two more clients, published rows, regions, proxies, audits and Kubernetes had each brought a page, and most fixes a sentence.
+The known issues were two thirds of the README. The aim was 23,000 words. All counts are from `wc -w`, of which about 7% are tables' bars and other marks.
+
+| Option | Verdict |
+|---|---|
+| Merge pages | It saves a heading each. Tests, error messages and the changelog name the files, so they keep their names. Only sections that overlapped were merged |
+| Move the protocol, the runbooks or the design pages out of `docs/` | That meets the count, and shortens nothing |
+| Delete what a program already says about itself | Chosen. It was the largest gain, and that copy cannot go stale |
+| Delete thresholds that nobody acts on, and repeats of the promises | Chosen |
+
+| No longer in the manual | Where it is |
+|---|---|
+| The shapes of seeds, `chaos`'s faults, the workloads and the handoff's cases | `--help` |
+| The table of all metrics | Their `HELP` lines. The manual says which to watch |
+| Each line type of a history | `Event` in `crates/check/src/history.rs` |
+| Rust's, Go's and Java's lesser calls | `cargo doc`, `go doc` and the Javadoc |
+| The gRPC rules of single fields | `gateway.proto` |
+| What needs `finalize`, and what earlier releases left behind | The changelog |
+| What to do about disks from two recoveries | The advice of `status` |
+| When a store may be deleted | `crates/node/src/mend`, [older-copies.md](older-copies.md) |
+| When sockets move between threads, and what a queue tolerates | `crates/server/src/load.rs`, `crates/proto/src/tolerance.rs` |
+| How prelocks give way | `crates/coordinator/src/retry.rs`, `crates/shard/src/leader/prelocks.rs` |
+| How zones rank, and the speed of scrubbing | [regions.md](regions.md#the-rules-as-built), [scrubbing.md](scrubbing.md#the-cost-of-upkeep) |
+
+**The aim was missed.** The pages other than the promises, replication, Kubernetes, the feed, upgrading, the commands and performance went from 36,620 words to 25,400, and would have had to reach about 15,000.
+I had guessed that most of the growth was sentences that record a fix. Those were the smaller part. The runbooks lost only a tenth, since nearly every sentence there is a step or says what is lost.
+The gRPC page lost a sixth: its rules span calls, so no field's comment has them. What is left is mostly steps, limits and examples, and cutting it further would repeat the mistake above.
+
+**Checks.** Every name and message that a page quotes was looked up in the source. The commands of the pages on deployment, TLS, growing, regions, backup and restoring ran on a local cluster, with the runbooks for an empty disk, one good disk and a lost consumer.
