@@ -43,3 +43,7 @@ The meta leader needed 2.1 to 2.4 cores, of which its reactor had about a third 
 
 On 183 machines, at 12,000 a second from 36 coordinators, a restart of everything cost 5 s and 23 leases. No client collapsed, and the audit passed.
 Killing the meta leader stopped that cluster for 10 s. My script judged who led by a log that also held earlier clusters, so it probably killed two of the three. I did not keep those logs.
+
+## With a budget for dials
+
+**The question.** Do clients that [limit their dials](one-budget-for-dials.md) come through the same faults at this size, and does the audit then pass? Does the meta group stay on its own machines? Can a thousand machines be had now?

@@ -11,7 +11,8 @@ use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 /// Their ends are spread evenly over this long, so some lapse in every tick.
 const LONGEST_TTL: Micros = 3_600 * SECOND;
-const AT_ONCE: usize = 512;
+/// A hold takes 50 ms or more between machines, and a night may want a million.
+const AT_ONCE: usize = 4_096;
 const SHOWS: u32 = 10_000;
 const AUDITED: usize = 1_000;
 /// Long enough for every periodic job of a shard to come round.
