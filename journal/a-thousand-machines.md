@@ -6,7 +6,8 @@ One machine cannot answer: 950 processes there never served, for want of cores.
 **A thousand machines could not be had.** The pool lent 500 at most, so most of them ran two or three nodes, with a core for each.
 An earlier build has [served on 613](fleet-3.md#613-machines-of-one-core).
 
-**The nodes came through all of it, and the clients did not.** A client whose machine fell behind opened connections until nothing else got through. So no night here passed.
+**The first build's clients collapsed,** since one whose machine fell behind opened connections until nothing else got through.
+[With a budget for dials](#with-a-budget-for-dials), a night came through every fault and passed its audit. It refused 1.3%.
 
 ## Method
 
@@ -47,3 +48,23 @@ Killing the meta leader stopped that cluster for 10 s. My script judged who led 
 ## With a budget for dials
 
 **The question.** Do clients that [limit their dials](one-budget-for-dials.md) come through the same faults at this size, and does the audit then pass? Does the meta group stay on its own machines? Can a thousand machines be had now?
+
+**They do, it does, and it stays. The pool again lent 500 at most.** 4b92809c ran one night on new machines of the same sizes: 15,000 a second from 84 coordinators for 190 s, with the workload's cuts and 3 million accounts.
+The storage machines' hosts took 7%, and the coordinators' 13%. `init` took 8.5 s and `status` 2.4 s. It took 262 core-hours.
+
+| Seconds | What happened | Fewest commits in a second | The median second's p50 | Refused |
+|---|---|---|---|---|
+| 0-35 | No fault but the cuts | 13,074 | 35 | 12,162 |
+| 35-62 | The meta leader is killed, and returns 10 s later | 13,133 | 33 | 13,987 |
+| 62-96 | A zone of 335 nodes is cut off | 12,225 | 56 | 5,334 |
+| 96-130 | It is back | 11,439 | 35 | 298 |
+| 130-175 | Every node is killed, and started 2 s later. Commits resume after 3 s | 0 | 38 | 6,275 |
+| 175-190 | Calm, with a p99 of 101 ms | 13,884 | 31 | None |
+
+The audit of 9.4 million rows found no violation, and no zombie committed. That does not explain the 227 violations which the earlier report hid.
+Each handoff took at most 5.0 s, but for one of 9.8 s across the restart. **6,275 leases were lost.** The report does not say whose, or when.
+
+**The refusals without a fault came with two starved clients.** Their hosts took 4.4 of their 8 cores, and a bare round trip from them took 7 to 9 s, which is longer than a lease. The other 26 machines resent almost nothing.
+The two also sent twice as many segments as the rest, so a client still adds to the queue in front of it. The median machine's p99 over the whole night was 6.5 s, since the restart alone is 3% of it.
+
+I expected a calm start, since the earlier night had one. But there I had left out the six most starved machines.
