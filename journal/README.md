@@ -230,6 +230,7 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 - [fleet-5](fleet-5.md): 500 machines and 2 TB.
 - [fleet-6](fleet-6.md): Twice the peak on the full fleet.
 - [fleet-7](fleet-7.md): I/O threads and the ranking on twelve machines, where no goal was met.
+- [fleet-8](fleet-8.md): 0.5.0 on a third of the fleet, and on all of it.
 - [cost-of-0.4.1](cost-of-0.4.1.md): What the fixes after 0.4.0 cost the sale night.
 - [seeds-that-fail](bugs/seeds-that-fail.md): Seeds of `sick`, `stormy` and `regions` that still fail, and a planted bug that no test catches.
 - [seeds-under-stricter-judges](seeds-under-stricter-judges.md): What new seeds found once the judges excused less.

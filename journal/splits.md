@@ -36,8 +36,9 @@ are not copied. Dividing the table is one step. From the order to split until th
 | 10,000 | 4 | 50 ms |
 | 25,000 | 1 | 81 ms |
 
-The first limit was 50,000 locks. That was wrong: a transaction costs ten times as much as a lock. The split now waits up to 10 s for a table of under 4 MiB.
+The first limit was 50,000 locks. That was wrong: a transaction costs ten times as much as a lock. The next was to wait up to 10 s for a table of under 4 MiB.
 A far larger table deposed its leader, so it is [now divided in steps](bugs/split-never-ends.md), and the child travels as it is.
+The wait then only did harm: 2,400 holds on each shard made [every split take 11 s](fleet-8.md#a-third-of-the-fleet), even with no load. The limit is now 128 MiB.
 
 **The node orders the two stores, and the engine does not.** The child's store must be durable, and named by a durable record, before the parent's checkpoint
 passes the split. The first design chained tasks in the parent's flusher. But a store already keeps writes in memory until it is told that their entries are logged. So the

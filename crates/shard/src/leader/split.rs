@@ -15,8 +15,9 @@ use leasehold_machine::timing::MS;
 use leasehold_proto::format::Since;
 use leasehold_proto::*;
 
-/// The child serves once the table is divided, which takes about 15 ms at this size: 4,000 checkouts, or 30,000 locks.
-const QUICK_BYTES: usize = 4 << 20;
+/// The child serves once the table is divided, which takes up to half a second at this size: a million locks.
+/// A sale's holds never leave a table small, so a lower limit would only make every split wait.
+const QUICK_BYTES: usize = 128 << 20;
 
 /// For so long a split waits for a moment at which it makes only a short pause.
 const PATIENCE: u64 = 10_000 * MS;

@@ -216,6 +216,25 @@ fn no_step_of_a_split_goes_through_the_whole_table() {
 }
 
 #[test]
+fn only_a_huge_table_puts_a_split_off_and_only_for_ten_seconds() {
+    for (txns, is_put_off) in [(4, false), (40, true)] {
+        let mut rig = Rig::new();
+        for number in 0..txns {
+            let key = |row| Key::from([&moved(number * 1_000 + row)[..], &[b'x'; 4_000]].concat());
+            let keys = (0..1_000).map(|row| (key(row), Expect::Any)).collect();
+            rig.send(1, Request::Lock(rig.lock_request(txn(number, 1), keys, Wait::No)));
+            rig.settle();
+        }
+        let has_split = |rig: &Rig| rig.shard.leader.as_ref().unwrap().state().lineage.layout == AFTER;
+        rig.begin_split();
+        assert_eq!(has_split(&rig), !is_put_off, "{txns} transactions");
+        rig.now += 10_000;
+        rig.with(|shard, cx| shard.split(cx, CHILD, Bytes::new())).unwrap();
+        assert!(has_split(&rig));
+    }
+}
+
+#[test]
 fn the_leader_its_applied_state_and_the_child_each_take_small_steps() {
     const LOCKS: usize = 80_000;
     let mut rig = Rig::new();
@@ -225,8 +244,6 @@ fn the_leader_its_applied_state_and_the_child_each_take_small_steps() {
         rig.settle();
     }
     rig.begin_split();
-    rig.now += 10_000;
-    rig.with(|shard, cx| shard.split(cx, CHILD, Bytes::new())).unwrap();
     rig.settle();
     let (_, mut child) = rig.shard.take_child(LogEnd::default()).unwrap();
     let locks = |rig: &Rig, child: &Shard| {
