@@ -73,4 +73,4 @@ The known issues were two thirds of the README. The aim was 23,000 words. All co
 I had guessed that most of the growth was sentences that record a fix. Those were the smaller part. The runbooks lost only a tenth, since nearly every sentence there is a step or says what is lost.
 The gRPC page lost a sixth: its rules span calls, so no field's comment has them. What is left is mostly steps, limits and examples, and cutting it further would repeat the mistake above.
 
-**Checks.** Every name and message that a page quotes was looked up in the source. The commands of the pages on deployment, TLS, growing, regions, backup and restoring ran on a local cluster, with the runbooks for an empty disk, one good disk and a lost consumer.
+**Checks.** Every name and message that a page quotes was looked up in the source. The commands of the pages on deployment, TLS, growing, regions, backup and restoring ran on a local cluster, with the runbooks for an empty disk, one good disk, a shard with no store and a lost consumer. Those for two good disks, full disks and giving up a range did not, nor did the commands for S3 and systemd.
