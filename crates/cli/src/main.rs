@@ -13,6 +13,7 @@ mod file;
 mod finalize;
 #[cfg(test)]
 mod flag_tests;
+mod help;
 mod inspect;
 mod output;
 mod shell;
@@ -21,7 +22,7 @@ mod split;
 mod target;
 mod watch;
 
-use clap::{Parser, Subcommand};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use leasehold_flags::spelling;
 use std::process::ExitCode;
 
@@ -92,7 +93,8 @@ fn main() -> ExitCode {
     leasehold_service::security::choose_cryptography();
     // A large cluster takes more sockets than the usual 1,024. A small one works without this.
     _ = rlimit::increase_nofile_limit(u64::MAX);
-    let command = Cli::parse().command;
+    let arguments = help::grouped(Cli::command()).get_matches();
+    let command = Command::from_arg_matches(&arguments).unwrap_or_else(|error| error.exit());
     if command.starts_its_own_cluster() {
         // Such a cluster has no TLS and a name of its own, so its clients and processes must not obey these.
         #[allow(unsafe_code, reason = "no thread has been started that could read the environment")]
