@@ -148,6 +148,7 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 - [large-clusters](large-clusters.md): Removing work that grew with the number of nodes.
 - [strangers](strangers.md): A failure must not make all nodes dial each other.
 - [rolling-upgrades](rolling-upgrades.md): One format number covers the wire and the disk, so two builds can share a cluster.
+- [upgrade-from-0.4.1](upgrade-from-0.4.1.md): The last release's own programs and tests against 0.5.0.
 
 ## The feed and backups
 

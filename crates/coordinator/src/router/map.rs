@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 /// How often the map is asked for, and how often nodes outside a group are asked about it.
 const MAP_PACE: Micros = 200 * MS;
-/// How often a coordinator whose leases are being renewed makes sure of its map.
+/// How often a coordinator makes sure of its map, while its leases are being renewed or an upgrade is unfinished.
 const MAP_CHECK: Micros = 2_000 * MS;
 /// How many nodes are asked at a time, of those that may know a newer map or give a timestamp.
 pub(super) const AT_A_TIME: usize = 3;

@@ -351,6 +351,10 @@ impl Router {
             self.hint(from, group, term, Some(ways.leader));
         }
         ways.into_iter().for_each(|ways| self.hear_followers(from, ways));
+        if ways.is_some() && !self.map.has(format::NEWEST) {
+            // An upgrade's `finalize` changes nothing else that a busy coordinator would notice.
+            self.check_map(group);
+        }
         match (&reply.response, ways) {
             (Response::Echo(_), _) => self.peers.entry(from).or_default().echo_at = None,
             (&Response::Leader { leader, epoch }, _) => {

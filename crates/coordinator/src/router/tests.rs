@@ -52,6 +52,27 @@ fn timestamps_follow_the_leaders_to_a_better_zone() {
     assert_eq!(asked(&mut rig), 2);
 }
 
+/// Nothing else tells one that has no lease to renew, and whose leaders stay where they are.
+#[test]
+fn a_busy_coordinator_hears_that_an_upgrade_is_finalized() {
+    let asks = |format| {
+        let map = ClusterMap { format, ..(*router(3, 1).map).clone() };
+        let mut rig = Rig::new(Router::new(Arc::new(map), 0, 10_000 * MS));
+        let work = |rig: &mut Rig| {
+            for _ in 0..500 {
+                rig.open(get(1));
+                rig.run(5);
+            }
+        };
+        work(&mut rig);
+        rig.epoch += 1;
+        work(&mut rig);
+        rig.sent.iter().any(|(_, request)| *request == Request::Map)
+    };
+    assert!(asks(format::OLDEST));
+    assert!(!asks(format::NEWEST), "a finalized cluster pays for it");
+}
+
 impl Rig {
     fn new(router: Router) -> Rig {
         let (followers, silent, deaf_relays, black_holes, jammed, parked, sent, answered_by) = Default::default();
