@@ -69,6 +69,8 @@ pub struct Context<'a> {
     pub risked: u64,
     /// The meta group is in an unsafe recovery, and the disks that it gives up could serve again together.
     pub may_have_rivals: bool,
+    /// In order, the shards whose leaders' links work, but where messages wait for long because one of the two nodes is behind.
+    pub lagging: &'a [GroupId],
     pub old_restore: OldRestore,
 }
 

@@ -641,6 +641,7 @@ mod tests {
             term,
             risked: 0,
             may_have_rivals: false,
+            lagging: &[],
             old_restore: OldRestore::None,
         }
     }

@@ -46,6 +46,8 @@ pub struct Tuning {
     pub oracle_askers: usize,
     /// Up to this many nodes can afford to be all connected to each other, and a new map for each move.
     pub mesh_nodes: usize,
+    /// How many messages for other shards a reactor of such a cluster may send to all their replicas in a second.
+    pub broadcasts_per_sec: u64,
     /// Leaders send coordinators to followers at random, as well as when they are busy. It costs time, and is for tests.
     pub shuffles_coordinators: bool,
     /// Without it no snapshot can be found by its time of day.
@@ -71,6 +73,7 @@ impl Default for Tuning {
             dead_after_ms: 300_000,
             oracle_askers: 256,
             mesh_nodes: 200,
+            broadcasts_per_sec: 100,
             shuffles_coordinators: false,
             wall_clock: None,
             newest_format: leasehold_machine::format::NEWEST,

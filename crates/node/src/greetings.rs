@@ -31,7 +31,7 @@ const MAPS_IN_SECOND: usize = 64;
 const CENSUS_INTERVAL: u64 = 500 * MS;
 
 /// A new leader tells the nodes that have sent its own node work for a leader within this time.
-const CONTACT_LIFE: u64 = 10_000 * MS;
+pub(super) const CONTACT_LIFE: u64 = 10_000 * MS;
 
 #[derive(Default)]
 pub(super) struct Greetings {

@@ -128,7 +128,7 @@ impl Node {
             transport: Transport::new(start, number),
             local: Default::default(),
             unrouted: Vec::new(),
-            between_shards: Vec::new(),
+            routing: Default::default(),
             elected: Vec::new(),
             newborns: Vec::new(),
             outputs: Default::default(),

@@ -71,8 +71,7 @@ pub(super) struct Io {
     pub local: VecDeque<Part>,
     /// Work from one group for another's leader, which the node routes.
     pub unrouted: Vec<(GroupId, GroupId, Work)>,
-    /// The same between shards of a large cluster.
-    pub between_shards: Vec<super::routing::Letter>,
+    pub routing: super::routing::Routing,
     /// Replicas that have begun to serve, which the node announces.
     pub elected: Vec<Leadership>,
     /// The children of this round's splits, which the node gives to their reactors.

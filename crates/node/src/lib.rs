@@ -265,7 +265,7 @@ impl Node {
         self.woken.is_empty()
             && self.io.local.is_empty()
             && self.io.unrouted.is_empty()
-            && self.io.between_shards.is_empty()
+            && self.io.routing.between_leaders.is_empty()
             && !self.io.oracle.has_served()
     }
 
@@ -287,6 +287,7 @@ impl Node {
         if heartbeat {
             self.next_heartbeat = now + HEARTBEAT - TICK / 2;
             self.take_census();
+            self.review_lags();
         }
         self.io.reservations.tick(now);
         self.tick_inbound();

@@ -12,6 +12,9 @@
 //! repeated only if it was not answered, if that time is nearly up, or if the primary has a new leader. Neither a name nor
 //! an answer is believed for longer than [`Guest::trust_ms`].
 //!
+//! An answer that is late is not lost. While [the last question is still in line](Context::lagging) at either node, a repeat or
+//! a courier would only lengthen that line, and with hundreds of shards asking it would never end.
+//!
 //! Nearly all guests leave before anything need be asked. So one that enters is only listed, and gets its [`Guest`] and its
 //! timer if it is still here when the first question may be due.
 //!
@@ -49,6 +52,8 @@ const READERS_PATIENCE_MS: u64 = 10;
 /// A question about a verdict is repeated after this long. Those that are in no hurry go together, as often.
 pub const REPEAT_MS: u64 = 500;
 const REPEAT_PROMISE_MS: u64 = 100;
+/// A question is repeated after this long even if it seems to be still in line.
+const MOST_LAG_MS: u64 = 4_000;
 /// For what is in no hurry, or makes up for a lost answer.
 const SLOW_MS: u64 = 5_000;
 /// Holds that are in nobody's way are asked about no more often than one in this time, on average.
@@ -111,6 +116,8 @@ struct Guest {
     /// When to ask for the verdict, and how. The route is `None` before the first question, and `Leader` after an answer.
     ask_at: LeaseTime,
     route: Option<Route>,
+    /// When the primary's present leader was last asked for it.
+    asked_at: Option<LeaseTime>,
     promise: Promise,
     /// That of its entry among the timers. Any other is stale.
     timer: LeaseTime,
@@ -148,6 +155,7 @@ impl Guest {
             brought_at: None,
             ask_at: NEVER,
             route: None,
+            asked_at: None,
             promise,
             timer: NEVER,
         }
@@ -204,6 +212,10 @@ impl Guest {
         self.is_unanswered && self.ask_at <= now + REPEAT_MS || self.promise.is_lost(now)
     }
 
+    fn is_question_in_line(&self, now: LeaseTime, lagging: &[GroupId]) -> bool {
+        self.asked_at.is_some_and(|at| now < at + MOST_LAG_MS) && lagging.binary_search(&self.txn.primary).is_ok()
+    }
+
     /// Takes word, as of `then`, that its lease lasts until `end`. Nothing else puts a question off. Returns whether this has.
     fn lives(&mut self, then: LeaseTime, end: LeaseTime, guests: usize) -> bool {
         let (before, end) = (self.ask_at, end.min(then.saturating_add(self.trust_ms(then, guests))));
@@ -214,7 +226,8 @@ impl Guest {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Timer {
-    Guest(TxnId),
+    /// With its primary first, so that a step makes few messages.
+    Guest(GroupId, TxnId),
     Deliveries(GroupId),
 }
 
@@ -282,7 +295,7 @@ impl Questions {
             let next = guest.ask_at.min(guest.promise.ask_at).min(latest);
             if next < guest.timer {
                 guest.timer = next;
-                self.timers.push(Reverse((next, Timer::Guest(txn.id))));
+                self.timers.push(Reverse((next, Timer::Guest(txn.primary, txn.id))));
             }
         }
     }
@@ -424,7 +437,11 @@ impl Questions {
     }
 
     pub fn give_errands(&mut self, cx: &Context, ticket: Ticket) -> Vec<Output> {
-        let is_needed = |txn| self.guests.get(&txn).is_some_and(|guest| guest.needs_courier(cx.now));
+        let is_needed = |txn| {
+            self.guests
+                .get(&txn)
+                .is_some_and(|it| it.needs_courier(cx.now) && !it.is_question_in_line(cx.now, cx.lagging))
+        };
         self.errands.give(cx.now, cx.map.shards.len(), ticket, is_needed)
     }
 
@@ -441,8 +458,8 @@ impl Questions {
             if guest.is_wanted || guest.route != Some(Route::Leader) {
                 guest.route = Some(Route::EveryWay);
             }
-            (guest.ask_at, guest.timer, guest.is_unanswered) = (0, 0, false);
-            self.timers.push(Reverse((0, Timer::Guest(guest.txn.id))));
+            (guest.ask_at, guest.asked_at, guest.timer, guest.is_unanswered) = (0, None, 0, false);
+            self.timers.push(Reverse((0, Timer::Guest(primary, guest.txn.id))));
         }
     }
 
@@ -476,7 +493,8 @@ impl Questions {
     }
 
     /// One step's worth of the questions that are due.
-    pub fn ask(&mut self, now: LeaseTime, graph: Graph, parked: &Parked) -> impl Iterator<Item = Output> + use<> {
+    pub fn ask(&mut self, cx: &Context, graph: Graph, parked: &Parked) -> impl Iterator<Item = Output> + use<> {
+        let now = cx.now;
         self.watch_those_that_stay(now, &graph.state.table);
         let mut inherited = Vec::new();
         self.inherited.step(graph.state.table.txns(), |it| {
@@ -501,7 +519,7 @@ impl Questions {
             self.timers.pop();
             work += 1;
             match timer {
-                Timer::Guest(txn) => self.ask_about_guest(now, at, txn, graph, parked, &mut asks),
+                Timer::Guest(_, txn) => self.ask_about_guest(cx, at, txn, graph, parked, &mut asks),
                 Timer::Deliveries(to) if self.deliveries[to as usize] == at => {
                     self.deliveries[to as usize] = NEVER;
                     for txn in carried.txns(to).take(AT_ONCE) {
@@ -521,7 +539,7 @@ impl Questions {
 
     fn ask_about_guest(
         &mut self,
-        now: LeaseTime,
+        &Context { now, lagging, .. }: &Context,
         timer: LeaseTime,
         id: TxnId,
         graph: Graph,
@@ -533,14 +551,19 @@ impl Questions {
         if holder.is_none() && graph.queues.waiter(id).is_none() {
             return self.forget(id);
         }
-        if guest.ask_at <= now {
+        let next_round = (now + 1).next_multiple_of(REPEAT_MS);
+        if guest.ask_at <= now && guest.is_question_in_line(now, lagging) {
+            guest.ask_at = next_round;
+        } else if guest.ask_at <= now {
             guest.is_watched = true;
             guest.forget_old_rivals(now, graph);
             let since = holder.filter(|_| guest.is_unanswered).map(|holder| New(holder.oldest));
             let need = since.map_or(Need::Verdict, Need::VerdictSince);
             asks.entry((txn.primary, guest.route.unwrap_or(Route::Leader))).or_default().push((id, need));
-            (guest.ask_at, guest.route) = (now + REPEAT_MS, Some(Route::AllReplicas));
             guest.is_relayed = std::mem::replace(&mut guest.is_unanswered, true);
+            // All that a primary has left unanswered goes in one message from then on.
+            guest.ask_at = if guest.is_relayed { next_round } else { now + REPEAT_MS };
+            (guest.asked_at, guest.route) = (Some(now), Some(Route::AllReplicas));
             if guest.is_relayed && guest.is_wanted {
                 self.errands.ask_primary(now, txn, Reason::Wanted, guest.rivals(graph));
             } else if guest.is_relayed {

@@ -14,6 +14,7 @@ mod large;
 mod lines;
 mod many_holds;
 mod published;
+mod questions;
 mod splits;
 mod upkeep;
 mod version_1;
@@ -77,6 +78,7 @@ struct Rig {
     page_bytes: usize,
     has_unread_notes: bool,
     first_unread: Option<LeaseTime>,
+    lagging: Vec<GroupId>,
 }
 
 const SEAT: Key = Key::from_static(b"seat");
@@ -134,6 +136,7 @@ impl Rig {
             page_bytes: limits::CHUNK_BYTES,
             has_unread_notes: false,
             first_unread: None,
+            lagging: Vec::new(),
         };
         rig.with(|shard, cx| shard.lead(cx));
         rig.settle();
@@ -160,6 +163,7 @@ impl Rig {
             term: 1,
             risked: 0,
             may_have_rivals: false,
+            lagging: &self.lagging,
             old_restore: OldRestore::None,
         };
         step(&mut self.shard, &cx)

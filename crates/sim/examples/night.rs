@@ -7,7 +7,7 @@ use leasehold_sim::night::{self, Night};
 
 #[derive(Parser)]
 struct Args {
-    /// calm, slow, zone, both, hot, transfers, fleet, fleet-zone, wide, or a seed of the shape `straggling`
+    /// calm, slow, zone, both, hot, transfers, fleet, fleet-zone, wide, large, large-restart, large-zone, or a seed of the shape `straggling`
     #[arg(required = true)]
     scenes: Vec<String>,
     /// For the named scenes
@@ -47,6 +47,9 @@ fn main() -> Result<(), String> {
                 let night = Night { nodes: 30, shards: 60, rate: 75_000, ..Night::small_fleet() };
                 (night.with_busy_hosts(args.seed, args.steal), args.seed)
             }
+            ("large", _) => (Night::large_fleet(), args.seed),
+            ("large-restart", _) => (Night::large_fleet().with_restart(), args.seed),
+            ("large-zone", _) => (Night::large_fleet().with_zone_lost(4_000..14_000), args.seed),
             _ => return Err(format!("there is no scene {scene}")),
         };
         let night =

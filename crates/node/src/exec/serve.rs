@@ -148,6 +148,7 @@ impl Executor {
             term,
             risked,
             may_have_rivals,
+            lagging: &io.routing.lagging,
             old_restore: io.restore_marker.old_restore(&io.map),
         };
         act(&mut **machine, &cx).map_err(|error| self.fail(io, raft, error)).ok()

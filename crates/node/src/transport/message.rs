@@ -74,6 +74,16 @@ impl PeerMessage {
     pub fn relayed(&self) -> impl Iterator<Item = (GroupId, &Request)> {
         self.parts.iter().filter_map(Part::relayed)
     }
+
+    /// How many of its parts are from one shard's leader to another's, and how many are coordinators' heartbeats.
+    pub fn shard_messages_and_heartbeats(&self) -> (usize, usize) {
+        let is_between_shards = |part: &&Part| match part {
+            Part::ForLeader { group, work: Work::Message(from, _), .. } => *group != META && from.group != META,
+            _ => false,
+        };
+        let is_heartbeat = |part: &&Part| matches!(part, Part::Replica { body: Body::LeaseHeartbeat(_), .. });
+        (self.parts.iter().filter(is_between_shards).count(), self.parts.iter().filter(is_heartbeat).count())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -95,6 +95,7 @@ fn context<'a>(now: LeaseTime, rows: &'a Accounts, map: &'a ClusterMap) -> Conte
         term: 1,
         risked: 0,
         may_have_rivals: false,
+        lagging: &[],
         old_restore: OldRestore::None,
     }
 }

@@ -798,7 +798,7 @@ impl Leader {
     fn advice(&mut self, cx: &Context) -> Batch {
         self.served_woken = 0;
         self.deadlocks.flush(&mut self.out);
-        self.out.send_now(self.questions.ask(cx.now, Graph { state: &self.state, queues: &self.queues }, &self.parked));
+        self.out.send_now(self.questions.ask(cx, Graph { state: &self.state, queues: &self.queues }, &self.parked));
         self.out.send_now(self.listeners.tell(self.state.header.change_log.high));
         let oracle_ticket = self.oracle.take_ticket(cx.micros);
         self.oracle.ask_through_callers(cx, &self.parked, &self.queues, &mut self.questions.errands);

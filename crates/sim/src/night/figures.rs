@@ -17,6 +17,8 @@ pub struct Change {
 pub struct Figures {
     /// The second in which each that was answered began, and its milliseconds without the hold.
     pub checkouts: Vec<(u64, u64)>,
+    /// The second in which each transaction ended that did what it wanted.
+    pub successes: Vec<u64>,
     /// The second in which each transaction began that was refused.
     pub refusals: Vec<u64>,
     pub causes: BTreeMap<Overload, u64>,
@@ -38,6 +40,10 @@ impl Figures {
         let mut times = Vec::from_iter(self.checkouts.iter().filter(|it| seconds.contains(&it.0)).map(|it| it.1));
         times.sort_unstable();
         times.get((times.len() * percent).div_ceil(100).saturating_sub(1)).copied().unwrap_or(u64::MAX)
+    }
+
+    pub fn succeeded(&self, seconds: impl RangeBounds<u64>) -> usize {
+        self.successes.iter().filter(|it| seconds.contains(it)).count()
     }
 
     pub fn slowest_ms(&self) -> u64 {
@@ -64,7 +70,8 @@ impl fmt::Display for Figures {
         for (second, (busy, led)) in (0..).zip(self.busy_percent.iter().zip(&self.led)) {
             let refused = self.refusals.iter().filter(|&&it| it == second).count();
             let [p50, p99] = [50, 99].map(|percent| self.percentile(percent, second..=second).min(9_999));
-            write!(f, "{second:2} s: {p50:4} / {p99:4} ms, {refused:3} refused, busy {busy:3?}, lead {led:?}")?;
+            write!(f, "{second:2} s: {p50:4} / {p99:4} ms, {:4} done, ", self.succeeded(second..=second))?;
+            write!(f, "{refused:3} refused, busy {busy:3?}, lead {led:?}")?;
             if let stolen @ [_, ..] = &self.stolen_percent[second as usize][..] {
                 write!(f, ", stolen {stolen:2?}")?;
             }

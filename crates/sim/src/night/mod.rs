@@ -1,7 +1,7 @@
 //! A sale night, scaled down, on nodes whose work takes time. It shows who is refused, and where the leaders go.
 //!
 //! Buyers come at a fixed rate whatever the cluster does, and no two want the same row. So only a node that falls behind
-//! can refuse or delay one.
+//! can refuse or delay one. Only a night in a [crowd](Night::crowd) has rivals, since their waits are part of what a large cluster does.
 
 mod figures;
 mod seeds;
@@ -38,6 +38,8 @@ pub struct Night {
     pub rate: u64,
     /// One transaction stands for so many.
     pub scale: u64,
+    /// If it is not zero, the night stands for one with so many times the shards and coordinators.
+    pub crowd: u64,
     pub secs: u64,
     /// So many percent of the buyers want seats of one show, and so of one shard.
     pub hot_percent: u32,
@@ -51,6 +53,7 @@ pub enum Mishap {
     /// Its nodes stand still.
     SilentZone(u64),
     PowerOff(NodeId),
+    Killed(NodeId),
     /// It is told that it will be stopped, and is not. So it transfers its groups, and leads none from then on.
     Retires(NodeId),
 }
@@ -66,6 +69,7 @@ impl Night {
             coordinators: 8,
             rate: 30_000,
             scale: 60,
+            crowd: 0,
             secs: 18,
             hot_percent,
             mishaps,
@@ -86,6 +90,17 @@ impl Night {
     /// Twelve nodes with two shards each, whose threads would be 55% busy if their hosts took nothing.
     pub fn small_fleet() -> Night {
         Night { nodes: 12, shards: 24, rate: 72_000, scale: 120, secs: 40, ..Night::calm() }
+    }
+
+    /// One that stands for 360 shards on 180 nodes, with as many transactions for each pair of shards as at 300,000 a second.
+    pub fn large_fleet() -> Night {
+        Night { nodes: 9, shards: 18, coordinators: 20, rate: 72_000, scale: 90, crowd: 20, secs: 20, ..Night::calm() }
+    }
+
+    /// Every node is killed in second 4, and started 2 s later.
+    pub fn with_restart(mut self) -> Night {
+        self.mishaps.extend((1..=self.nodes).map(|node| (4_000..6_000, Mishap::Killed(node))));
+        self
     }
 
     /// Every node is on a [`BusyHost`].
@@ -113,9 +128,11 @@ impl Night {
     }
 
     pub fn play(&self, seed: u64, trace: bool) -> Figures {
-        let Night { nodes, zones, shards, .. } = *self;
+        let Night { nodes, zones, shards, crowd, .. } = *self;
         let (latency, sync) = ((50, 250), (200, 600));
-        let setup = Setup { nodes, zones, shards, latency, sync, scale: Some(self.scale), ..Setup::default() };
+        let mut setup =
+            Setup { nodes, zones, shards, latency, sync, scale: Some(self.scale), crowd, ..Setup::default() };
+        setup.tuning.broadcasts_per_sec /= crowd.max(1);
         let mut world = World::new(seed, setup.clone(), setup.map(), trace);
         while world.next(FOUNDING).is_some() {}
         world.note(format_args!("{self:?}"));
@@ -142,6 +159,7 @@ impl Night {
             Mishap::Sick(node, sickness) => vec![Fault::Sick(node, sickness)],
             Mishap::Retires(_) => Vec::new(),
             Mishap::PowerOff(node) => vec![Fault::Crash { node, power: true, damage: None }],
+            Mishap::Killed(node) => vec![Fault::Crash { node, power: false, damage: None }],
             Mishap::SilentZone(zone) => (1..=self.nodes)
                 .filter(|node| (node - 1) % self.zones == zone)
                 .map(|node| Fault::Pause { host: Host::Node(node), suspend: false })
@@ -217,7 +235,7 @@ impl Play<'_> {
 
     /// Of twenty, twelve are checkouts, five are payments and three are seat maps.
     fn arrive(&mut self) {
-        let (Night { rate, scale, secs, hot_percent, .. }, world) = (self.night, &mut self.world);
+        let (Night { rate, scale, crowd, secs, hot_percent, .. }, world) = (self.night, &mut self.world);
         let gap = -(1.0 - world.rng.random::<f64>()).ln() * (SECOND * scale / rate) as f64;
         if world.now + (gap as Micros) < FOUNDING + secs * SECOND {
             self.cues.push(world.now + gap as Micros, Cue::Arrive);
@@ -227,6 +245,10 @@ impl Play<'_> {
         let show = if world.rng.random_ratio(*hot_percent, 100) { 0 } else { world.rng.random_range(1..10_000) };
         let seat = |offset| Key::from(format!("seat/{{{show}}}/{:08}", 4 * txn + offset));
         let row = |table| Key::from(format!("{table}/{txn}"));
+        // A fleet has a merchant for every three transactions of a second, and some are busier than others.
+        let merchants = (rate / scale / 3) as f64;
+        let merchant =
+            if *crowd == 0 { txn as u64 } else { (merchants * world.rng.random::<f64>().powf(1.0 / 0.6)) as u64 };
         let (locks, inserted, hold) = match world.rng.random_range(0..20) {
             0..12 => {
                 let seats = (0..world.rng.random_range(1..=4)).map(seat);
@@ -236,7 +258,7 @@ impl Play<'_> {
                     Some(world.rng.random_range(600..1_800) * MS),
                 )
             }
-            12..17 => (vec![row("account"), row("merchant")], row("ledger"), None),
+            12..17 => (vec![row("account"), Key::from(format!("merchant/{merchant}"))], row("ledger"), None),
             _ => {
                 self.open.insert(txn, Buyer { began: world.now, hold: None, writes: Vec::new() });
                 return world
@@ -244,10 +266,8 @@ impl Play<'_> {
             }
         };
         self.open.insert(txn, Buyer { began: world.now, hold, writes: [&locks[..], &[inserted]].concat() });
-        world.submit(
-            txn,
-            Op::Lock { keys: locks.into_iter().map(|key| (key, Expect::Any)).collect(), wait: 3 * SECOND },
-        );
+        let wait = if *crowd == 0 { 3 * SECOND } else { 20 * SECOND };
+        world.submit(txn, Op::Lock { keys: locks.into_iter().map(|key| (key, Expect::Any)).collect(), wait });
     }
 
     /// A tenth of the checkouts are declined.
@@ -269,6 +289,7 @@ impl Play<'_> {
             Happening::Done(txn, result) => {
                 let Buyer { began, hold, .. } = self.open.remove(&txn).expect("it ends once");
                 let second = (began - FOUNDING) / SECOND;
+                self.figures.successes.extend(result.is_ok().then_some((now - FOUNDING) / SECOND));
                 match (result, hold) {
                     (Ok(_), Some(hold)) => self.figures.checkouts.push((second, (now - began - hold) / MS)),
                     (Ok(_), None) => {}

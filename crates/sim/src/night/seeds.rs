@@ -76,7 +76,7 @@ pub fn draw(seed: u64) -> Night {
     let most = (BUDGET * 100 / (busiest + following)).min(BUDGET * slowest / following);
     let rate = most * rng.random_range(85..=100) / 100;
     let (coordinators, scale) = (pick(rng, &[4, 8, 20]), rate.div_ceil(DENSITY * nodes));
-    Night { nodes, zones, shards, coordinators, rate, scale, secs, hot_percent, mishaps }
+    Night { nodes, zones, shards, coordinators, rate, scale, crowd: 0, secs, hot_percent, mishaps }
 }
 
 impl Night {

@@ -308,6 +308,7 @@ impl Mix {
             regions: net::Regions::default(),
             lead_from: Vec::new(),
             scale: None,
+            crowd: 0,
             nodes: pick(rng, &[3, 3, 3, 3, 4, 4, 5, 9]),
             shards: pick(rng, &[1, 2, 2, 3, 3, 4]),
             history_ms: pick(rng, &[1_000, 3_000, 6_000, DEFAULT_HISTORY_MS]),

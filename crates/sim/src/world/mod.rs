@@ -81,6 +81,8 @@ pub struct Setup {
     pub drift: u64,
     /// If it is given, the nodes' work takes time, as if each transaction were so many.
     pub scale: Option<u64>,
+    /// If it is not zero, the nodes' work is also that of a cluster with so many times the shards and coordinators.
+    pub crowd: u64,
     pub upgrade: Upgrade,
     /// Half of the folders that move or go back are copies of files. The others are snapshots of the disk.
     pub copies_files: bool,
@@ -105,6 +107,7 @@ impl Default for Setup {
             round: 0,
             drift: 0,
             scale: None,
+            crowd: 0,
             upgrade: Upgrade::None,
         }
     }

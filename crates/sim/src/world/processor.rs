@@ -4,15 +4,18 @@
 //!
 //! The costs are a real node's, for a sale night. A run stands for one with `scale` times as many transactions, so
 //! whatever grows with their number costs that much more. Heartbeats do not, and cost what they really do.
+//!
+//! A run may also stand for a cluster with [`crowd`](super::Setup::crowd) times the shards and coordinators. A node of that has so many
+//! times the messages from other shards, and the heartbeats and checks, and they all come from different machines.
 
 use super::World;
 use super::links::{Message, Packet};
 use crate::disk::Work;
 use crate::net::Host;
 use crate::time::{MS, Micros};
-use leasehold_node::Outputs;
-use leasehold_proto::NodeId;
+use leasehold_node::{Outputs, PeerMessage};
 use leasehold_proto::wire::Lane;
+use leasehold_proto::{NodeId, Request};
 use rustc_hash::FxHashSet;
 use std::collections::VecDeque;
 
@@ -27,6 +30,12 @@ const ROW: u64 = 1_300;
 /// Each round, and each message on the lane of heartbeats. These do not grow with the scale.
 const ROUND: u64 = 5_000;
 const PULSE: u64 = 5_000;
+/// In a crowd: a packet between two shards at each end, as measured on virtual machines, and a coordinator's heartbeat, check or errand.
+const LONE_PACKET: u64 = 12_000;
+const UPKEEP: u64 = 3_000;
+
+/// In a crowd, a round spends so many nanoseconds on other nodes' work, and the rest stays in their sockets.
+const PEERS_READ: u64 = 4_000_000;
 
 /// A round reads so many of a real node's calls, and the rest stay in their sockets. It serves so many as they come.
 const CALLS_READ: u64 = 2_000;
@@ -46,10 +55,12 @@ pub(super) struct Processor {
     heard_at: Option<Micros>,
     /// Clients' calls, and the closes behind them, with when each came.
     unread: VecDeque<(Micros, Packet)>,
+    unread_of_peers: VecDeque<(Micros, Packet)>,
     /// Of this round so far, in nanoseconds.
     cost: u64,
     /// How long this round's calls have waited.
     pub wait: Micros,
+    pub peers_wait: Micros,
     /// Since `measured_at`.
     held_up: Micros,
     worked: Micros,
@@ -71,18 +82,33 @@ impl Processor {
     }
 
     /// Leaves in the inbox what this round takes. Returns the hold-up and the work to report, from time to time.
-    pub fn begin_round(&mut self, now: Micros, scale: u64, inbox: &mut Vec<Packet>) -> Option<(Micros, Micros)> {
+    pub fn begin_round(
+        &mut self,
+        now: Micros,
+        (scale, crowd): (u64, u64),
+        inbox: &mut Vec<Packet>,
+    ) -> Option<(Micros, Micros)> {
         let heard_at = self.heard_at.take().unwrap_or(now);
         let is_clients_work = |it: &mut Packet| it.lane != Lane::Pulse && matches!(it.from, Host::App(_));
         self.unread.extend(inbox.extract_if(.., is_clients_work).map(|packet| (heard_at, packet)));
         self.wait = self.unread.front().map_or(0, |&(since, _)| now - since);
         let read = self.unread.len().min(CALLS_READ.div_ceil(scale) as usize);
         inbox.extend(self.unread.drain(..read).map(|(_, packet)| packet));
+        let is_peers_work =
+            |it: &mut Packet| crowd > 0 && it.lane == Lane::Work && matches!(it.message, Message::Peer(_));
+        self.unread_of_peers.extend(inbox.extract_if(.., is_peers_work).map(|packet| (heard_at, packet)));
+        self.peers_wait = self.unread_of_peers.front().map_or(0, |&(since, _)| now - since);
+        let mut spent = 0;
+        while let Some((_, packet)) = self.unread_of_peers.pop_front_if(|_| spent < PEERS_READ) {
+            spent += crowd * cost_in_crowd(&packet.message);
+            inbox.push(packet);
+        }
 
         let work = || inbox.iter().filter(|it| it.lane != Lane::Pulse);
         let packets = FxHashSet::from_iter(work().map(|it| it.from)).len() as u64;
         let calls = work().filter(|it| matches!(it.message, Message::Call(..))).count() as u64;
         self.cost = ROUND + (inbox.len() - work().count()) as u64 * PULSE + scale * (packets * PACKET + calls * CALL);
+        self.cost += crowd * inbox.iter().map(|it| cost_in_crowd(&it.message)).sum::<u64>();
 
         self.held_up += now.saturating_sub(self.wanted_at.take().unwrap_or(now));
         (now >= self.measured_at + MEASURED_EVERY).then(|| {
@@ -92,8 +118,28 @@ impl Processor {
     }
 
     pub fn has_work(&self) -> bool {
-        !self.unread.is_empty()
+        !self.unread.is_empty() || !self.unread_of_peers.is_empty()
     }
+}
+
+fn cost_in_crowd(message: &Message) -> u64 {
+    match message {
+        Message::Peer(message) => peer_cost_in_crowd(message),
+        Message::Call(_, call)
+            if matches!(
+                call.request,
+                Request::Heartbeat(_) | Request::Check { .. } | Request::Question { .. } | Request::Answer(_)
+            ) =>
+        {
+            UPKEEP
+        }
+        _ => 0,
+    }
+}
+
+fn peer_cost_in_crowd(message: &PeerMessage) -> u64 {
+    let (between_shards, heartbeats) = message.shard_messages_and_heartbeats();
+    between_shards as u64 * LONE_PACKET + heartbeats as u64 * UPKEEP
 }
 
 impl World {
@@ -104,7 +150,8 @@ impl World {
         let clients = FxHashSet::from_iter(outputs.notices.iter().map(|(connection, _)| connection)).len();
         let packets = (outputs.peers.len() - pulses + clients) as u64;
         let scaled = packets * PACKET + reads * READ + log_bytes * LOG_BYTE + rows * ROW;
-        let cost = self.server(node).processor.cost + pulses as u64 * PULSE + scale * scaled;
+        let crowded = self.setup.crowd * outputs.peers.iter().map(|(_, it)| peer_cost_in_crowd(it)).sum::<u64>();
+        let cost = self.server(node).processor.cost + pulses as u64 * PULSE + scale * scaled + crowded;
         let (now, work) = (self.now, cost / 10 / self.sick.speed(node));
         let ends = self.sick.finishes(node, now, work);
         let processor = &mut self.server(node).processor;

@@ -204,7 +204,7 @@ impl World {
         let micros = server.process.clock.read(now);
         server.disk.medium().advance(now);
         let measured = match self.setup.scale {
-            Some(scale) => server.processor.begin_round(now, scale, &mut server.process.inbox),
+            Some(scale) => server.processor.begin_round(now, (scale, self.setup.crowd), &mut server.process.inbox),
             None => Some(self.sick.measure(id, now)),
         };
         if let Some((held_up, worked)) = measured {
@@ -240,7 +240,7 @@ impl World {
         }
         let mut outputs = Outputs::default();
         let (wait, turns) = match self.setup.scale {
-            Some(_) => (server.processor.wait, 1),
+            Some(_) => (server.processor.wait.max(server.processor.peers_wait), 1),
             None => (self.sick.hold_up(id), TURNS),
         };
         node.each(|reactor| {
