@@ -78,7 +78,7 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 - [old-disks](old-disks.md): A marker in memory, and peers' records of each start, expose an old disk.
 - [receipts](receipts.md): A replica leaves a receipt with a peer before an orderly reboot.
 - [receipts-while-running](receipts-while-running.md): Two replicas exchange receipts while the third is away, in case of a power cut.
-- [orderly-stops](orderly-stops.md): Every stop leaves a receipt under a bond, so it is safe with or without the marker.
+- [orderly-stops](orderly-stops.md): A node leaves receipts only if it knows that the stop will take its marker. Receipts at every stop brought two outages.
 - [helm-chart](helm-chart.md): A StatefulSet for each zone, which only the operator restarts, and memory from the container's limit.
 - [cancelling-at-the-holder](cancelling-at-the-holder.md): Two replicas can cancel their receipts without the meta group.
 - [mending-ranges](mending-ranges.md): A replica fetches a damaged range from its peers, outside the log.

@@ -15,7 +15,7 @@ An exhaustive model of one group compared them, with kills, boots, old disks and
 | The same at every SIGTERM, voiding the marker | Safe, but with one node dead, restarting the other two for an upgrade would then need an operator. Today it does not |
 | Receipts while running, whenever a voter is silent, and cancelled through the meta group | Safe in the model, and also covers a power cut if the meta group keeps a majority. [Built later](receipts-while-running.md), since a replica has to ignore a returning peer until a meta commit |
 
-So the node must be told that its machine is going down. SIGUSR1 does that, and the systemd unit sends it only if the system is stopping. [Every stop now leaves a receipt](orderly-stops.md).
+So the node must be told that its machine is going down. SIGUSR1 does that, and the systemd unit sends it only if the system is stopping. [A node in a container](orderly-stops.md) knows by itself.
 
 ## What each rule is for
 

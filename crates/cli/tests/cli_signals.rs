@@ -37,7 +37,7 @@ fn a_follower_waits_for_the_nodes_and_services_outlive_a_hangup() {
     }
 }
 
-/// The systemd unit of 0.4 sends it.
+/// The systemd unit sends it.
 #[test]
 fn sigusr1_stops_a_node_in_order() {
     let folder = tempfile::tempdir().unwrap();

@@ -4,6 +4,7 @@ mod cli_support;
 
 use cli_support::{Site, eventually};
 use leasehold_check::chaos::machines::{serves, take_markers};
+use leasehold_local::{Cluster, Options};
 
 fn put(site: &Site, key: &str) {
     eventually(|| site.run(&["put", key, "sold"]), |ran| ran.code == 0);
@@ -16,13 +17,25 @@ fn boot(site: &mut Site, node: usize) {
 
 #[test]
 fn an_orderly_reboot_needs_no_operator_and_a_power_cut_does() {
-    let mut site = Site::start(3, 4);
+    lose_markers_beside_a_dead_node(Site::start(3, 4), Cluster::shut_down);
+}
+
+#[test]
+fn a_new_container_needs_no_operator_after_sigterm() {
+    let node_args = vec!["--keeps-shm=false".into()];
+    lose_markers_beside_a_dead_node(
+        Site::with(|options| Options { shards: 4, node_args, ..options }),
+        Cluster::terminate,
+    );
+}
+
+fn lose_markers_beside_a_dead_node(mut site: Site, stop: fn(&mut Cluster, usize) -> anyhow::Result<()>) {
     site.cluster.kill(2);
     for (round, node) in [0, 1, 0].into_iter().enumerate() {
         (0..4).for_each(|seat| put(&site, &format!("seat/{round}/{seat}")));
         // A replica that is still catching up gives no receipt.
         eventually(|| site.run(&["status"]), |ran| ran.code == 0 && !ran.out.contains("recovering"));
-        site.cluster.terminate(node).unwrap();
+        stop(&mut site.cluster, node).unwrap();
         boot(&mut site, node);
     }
     assert_eq!(eventually(|| site.run(&["scan"]), |ran| ran.code == 0).out.lines().count(), 12);
@@ -44,20 +57,27 @@ fn beside_a_dead_node_the_others_restart_together_on_their_markers() {
     put(&site, "seat/2");
 }
 
-/// The holder of node 0's receipts dies, and the third node returns.
 #[test]
-fn status_names_the_holder_that_a_stopped_node_waits_for_and_an_operator_can_give_it_up() {
+fn any_two_nodes_serve_after_all_three_have_stopped_in_turn() {
+    let mut site = Site::start(3, 2);
+    for (round, absent) in [1, 0, 2].into_iter().enumerate() {
+        eventually(|| site.run(&["status"]), |ran| ran.code == 0 && !ran.out.contains("recovering"));
+        [2, 0, 1].into_iter().for_each(|node| site.cluster.terminate(node).unwrap());
+        (0..3).filter(|&node| node != absent).for_each(|node| site.cluster.restart(node).unwrap());
+        put(&site, &format!("seat/{round}"));
+        site.cluster.restart(absent).unwrap();
+    }
+    assert_eq!(eventually(|| site.run(&["scan"]), |ran| ran.code == 0).out.lines().count(), 3);
+}
+
+#[test]
+fn a_node_that_stopped_beside_a_dead_peer_serves_with_that_one_once_the_other_dies() {
     let mut site = Site::start(3, 2);
     site.cluster.kill(2);
     put(&site, "seat/1");
     site.cluster.terminate(0).unwrap();
     site.cluster.kill(1);
     [0, 2].into_iter().for_each(|node| site.cluster.restart(node).unwrap());
-    let [stopped, holder] = [0, 1].map(|node| site.cluster.node(node).address.clone());
-    let advice = format!("Start {holder}. If the missing disks are gone for good, `leasehold accept-risk {stopped}");
-    eventually(|| site.run(&["status"]), |ran| ran.out.contains("left a receipt") && ran.out.contains(&advice));
-    let accepted = site.run(&["accept-risk", &stopped, "--intact", "--yes"]);
-    assert_eq!(accepted.code, 0, "{accepted:?}");
     put(&site, "seat/2");
     assert_eq!(eventually(|| site.run(&["scan"]), |ran| ran.code == 0).out.lines().count(), 2);
 }

@@ -169,9 +169,18 @@ impl Cluster {
 
     /// SIGTERM. Returns once the node has handed over its leaderships and ended.
     pub fn terminate(&mut self, node: usize) -> Result<()> {
+        self.end(node, Process::terminate)
+    }
+
+    /// The same, as when its machine shuts down or its container ends.
+    pub fn shut_down(&mut self, node: usize) -> Result<()> {
+        self.end(node, Process::shut_down)
+    }
+
+    fn end(&mut self, node: usize, signal: fn(&mut Process)) -> Result<()> {
         let node = &mut self.nodes[node];
         let Some(mut process) = node.retire() else { return Ok(()) };
-        process.terminate();
+        signal(&mut process);
         process.resume();
         match process.wait(PATIENCE) {
             Some(status) if status.success() => Ok(()),

@@ -97,6 +97,11 @@ impl Process {
         self.signal(Signal::TERM);
     }
 
+    /// SIGUSR1, which tells a node that its machine is shutting down. Returns at once.
+    pub fn shut_down(&mut self) {
+        self.signal(Signal::USR1);
+    }
+
     /// `None` if it still runs after `patience`.
     pub fn wait(&mut self, patience: Duration) -> Option<ExitStatus> {
         let deadline = Instant::now() + patience;

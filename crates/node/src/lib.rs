@@ -243,7 +243,7 @@ impl Node {
         self.relay.is_in_use(self.io.now)
     }
 
-    /// After [`Node::transfer_leaders`]: its replicas stop, and leave receipts with their peers.
+    /// After [`Node::transfer_leaders`], if the marker will not outlast the stop. Its replicas stop, and leave receipts with their peers.
     pub fn give_receipts(&mut self) {
         self.io.leaving = true;
         for (&group, replica) in &mut self.replicas {

@@ -120,7 +120,7 @@ impl fmt::Display for Event {
             }
             Event::Born { group } => write!(f, "{}: the replica is born of a split", name(group)),
             Event::Bound { group, holder, ignored } => {
-                write!(f, "{}: node {ignored} is ignored while node {holder} has receipts", name(group))
+                write!(f, "{}: node {ignored} is silent, and is ignored while node {holder} has receipts", name(group))
             }
             Event::Unbound { group, ignored } => {
                 write!(f, "{}: the receipts are cancelled, so node {ignored} counts again", name(group))

@@ -205,7 +205,7 @@ impl Reactor {
         Ok(self.sockets.after_round(began, now)?)
     }
 
-    /// Transfers its groups' leaders, leaves receipts, and waits for the other reactors to do the same.
+    /// Transfers its groups' leaders, leaves receipts if the marker will be lost, and waits for the other reactors to do the same.
     fn may_exit(&mut self, now: u64) -> bool {
         let node = &mut self.node;
         let exit_at = self.exit_at.get_or_insert_with(|| {
@@ -219,8 +219,8 @@ impl Reactor {
         if !self.shared.leading.iter().any(|leading| leading.load(SeqCst)) {
             *exit_at = (now + LINGER_MICROS).min(*exit_at);
         }
-        if now < *exit_at {
-            return false;
+        if now < *exit_at || !self.shared.loses_marker.load(SeqCst) {
+            return now >= *exit_at;
         }
         node.give_receipts();
         self.shared.owes_receipts[self.number].store(!node.receipts_kept(), SeqCst);

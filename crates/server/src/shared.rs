@@ -70,6 +70,8 @@ pub struct Shared {
     pub stop: Arc<AtomicBool>,
     /// Each reactor that still leads a group that another node could take, or relays calls.
     pub leading: Vec<AtomicBool>,
+    /// Its machine is shutting down too, or its container ends with it.
+    pub loses_marker: Arc<AtomicBool>,
     /// Each reactor whose receipts have yet to reach their holders then.
     pub owes_receipts: Vec<AtomicBool>,
     pub work: Work,
@@ -98,6 +100,7 @@ impl Shared {
             histograms: Histograms::default(),
             stop: Arc::default(),
             leading: polls.iter().map(|_| true.into()).collect(),
+            loses_marker: Arc::default(),
             owes_receipts: polls.iter().map(|_| true.into()).collect(),
             work: polls.iter().map(|_| 0.into()).collect(),
             io_threads_in_use: 0.into(),

@@ -1,4 +1,4 @@
-//! Defaults that follow from a container's limits. [`std::thread::available_parallelism`] already obeys its quota of cores.
+//! Defaults that follow from a container and its limits. [`std::thread::available_parallelism`] already obeys its quota of cores.
 
 use sysinfo::{MemoryRefreshKind, RefreshKind, System};
 
@@ -10,6 +10,11 @@ pub fn memory_mib() -> u64 {
     // The call panics if /proc/meminfo is hidden.
     let limits = (machine > 0).then(|| system.cgroup_limits()).flatten();
     share_mib(limits.map(|limits| limits.total_memory), machine)
+}
+
+/// A container ends when its first process does, and takes its `/dev/shm` along.
+pub fn ends_with_this_process() -> bool {
+    std::process::id() == 1
 }
 
 /// A container without a limit shows the machine's memory, which others may need.

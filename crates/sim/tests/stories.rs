@@ -320,33 +320,24 @@ fn commits_after(faults: &str) -> bool {
     told.script.contains("ann: committed")
 }
 
-/// An open bug: journal/bugs/stop-beside-a-silent-peer.md.
 #[test]
-#[should_panic(expected = "two good disks do not serve")]
 fn any_two_nodes_serve_after_all_three_have_stopped_in_turn() {
-    let stop = |node: &str| format!("shut down {node}\nadvance 1s\nkill {node}\n");
-    let serves = |second: &str, then: &str| {
-        commits_after(&format!("{}{second}{}restart meta2\nrestart meta3\n{then}", stop("meta3"), stop("meta1")))
-    };
-    assert!(serves("kill meta2\n", ""));
-    assert!(serves(&stop("meta2"), "restart meta1\n"));
-    assert!(serves(&stop("meta2"), "advance 2s\naccept risk at meta2 intact\n"));
-    assert!(serves(&stop("meta2"), ""), "two good disks do not serve");
+    let stop = |node: u32| format!("stop meta{node}\nadvance 1s\nkill meta{node}\n");
+    for order in [[3, 1, 2], [3, 2, 1], [1, 2, 3]] {
+        for [first, second] in [[1, 2], [1, 3], [2, 3]] {
+            let faults = format!("{}restart meta{first}\nrestart meta{second}\n", order.map(stop).concat());
+            assert!(commits_after(&faults), "two good disks do not serve after {faults}");
+        }
+    }
 }
 
-/// An open bug: journal/bugs/stop-beside-a-silent-peer.md.
 #[test]
-#[should_panic(expected = "the survivors do not serve")]
-fn before_finalize_both_survivors_of_a_dead_node_can_restart_together() {
-    let serves = |builds: &str, then: &str| {
-        commits_after(&format!(
-            "{builds}power off meta3\nadvance 2s\nshut down meta2\nadvance 1s\nkill meta2\nkill meta1\n\
-            restart meta1\nrestart meta2\n{then}"
-        ))
-    };
-    let upgraded = "old builds\nupgrade seat account order meta\n";
-    assert!(serves("", ""));
-    assert!(serves(upgraded, "restart meta3\n"));
-    assert!(serves(upgraded, "advance 2s\naccept risk at meta2 intact\n"));
-    assert!(serves(upgraded, ""), "the survivors do not serve");
+fn both_survivors_of_a_dead_node_can_restart_together_before_and_after_finalize() {
+    for builds in ["old builds\nupgrade seat account order meta\n", ""] {
+        let faults = format!(
+            "{builds}power off meta3\nadvance 2s\nstop meta2\nadvance 1s\nkill meta2\nkill meta1\n\
+            restart meta1\nrestart meta2\n"
+        );
+        assert!(commits_after(&faults), "the survivors do not serve after {faults}");
+    }
 }

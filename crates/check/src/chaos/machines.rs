@@ -82,7 +82,7 @@ impl Nemesis<'_> {
         if how == NodeFault::Reboot {
             self.sleep(0..2_000);
             from = self.announce("stop in order", &[rebooted]);
-            self.cluster.terminate(rebooted)?;
+            self.cluster.shut_down(rebooted)?;
         } else {
             std::thread::sleep(RECEIPTS);
             from = self.announce("lose power, and boot", &[rebooted]);

@@ -1,4 +1,4 @@
-//! The promise that goes with a receipt, so that a replica can lose its marker while the third voter is dead.
+//! Receipts that a shard's replicas give while they run, so that one of them can lose power while the third voter is dead.
 //!
 //! Invariant: from a replica's first receipt under a bond until the meta group or the holder has confirmed its cancellation,
 //! the replica acknowledges nothing to the third voter, gives it no vote, and counts nothing that it says.
@@ -10,8 +10,6 @@
 //! The leader enters a bond once a voter has been silent for a second, and the follower answers each of its receipts with one
 //! of its own. Either cancels when the third voter speaks, or when it has stopped giving receipts. It asks both the meta group and
 //! the holder, since a receipt's use needs both. So it can go on with the third while either is there.
-//!
-//! The meta group cannot be its own witness. Its replicas enter a bond only as they [stop](super::stop), and the holder alone rules on it.
 
 use super::{Consensus, LoggedBoot, Outgoing};
 use crate::Event;
@@ -70,7 +68,7 @@ impl Bonds {
         self.all_heard_at = now.saturating_sub(u64::from(ticks) * TICK);
     }
 
-    pub fn silence(&self, now: u64, peer: NodeId) -> u64 {
+    fn silence(&self, now: u64, peer: NodeId) -> u64 {
         now.saturating_sub(self.heard_at.get(&peer).map_or(self.all_heard_at, |&at| at.max(self.all_heard_at)))
     }
 }
@@ -94,12 +92,7 @@ impl Consensus {
     }
 
     pub(super) fn tick_bond(&mut self, io: &mut Io) {
-        if self.sole_holder().is_some_and(|holder| !io.map.meta.contains(&holder)) {
-            // It has acknowledged a change of voters, which voids the receipt.
-            self.give_up_sole_holder(io);
-        }
-        let is_due = io.now >= self.bonds.cancel_at && !self.has_given_last_receipt();
-        if let Some(bond) = self.bonds.current.filter(|_| is_due) {
+        if let Some(bond) = self.bonds.current.filter(|_| io.now >= self.bonds.cancel_at) {
             (self.bonds.is_open, self.bonds.cancel_at) = (false, io.now + HEARTBEAT);
             self.ask_witness(io, bond.id, io.map.epoch, Wish::Cancel);
             if let Some((holder, _)) = bond.holder {
@@ -108,22 +101,9 @@ impl Consensus {
         }
     }
 
-    /// None once it has started without proof, since the receipts may then be in a process that runs on elsewhere. The meta group
-    /// has nobody else to ask. There that process would be a second old copy, beside the giver's.
+    /// None once it has started without proof, since the receipts may then be in a process that runs on elsewhere.
     fn holder_of(&self, bond: Bond) -> Option<NodeId> {
-        let counts = |&(id, then): &(NodeId, _)| self.group == META || self.incarnations.of(id).is_same_boot(then);
-        bond.holder.filter(counts).map(|(id, _)| id)
-    }
-
-    /// The holder of a bond from its last start, if no witness can end that.
-    pub(super) fn sole_holder(&self) -> Option<NodeId> {
-        self.holder_of(self.bonds.current.filter(|_| self.group == META && !self.bonds.is_open)?)
-    }
-
-    /// Returns whether it had one.
-    pub(super) fn give_up_sole_holder(&mut self, io: &mut Io) -> bool {
-        let bond = self.sole_holder().and(self.bonds.current);
-        bond.inspect(|bond| self.end_bond(io, bond.id)).is_some()
+        bond.holder.filter(|&(id, then)| self.incarnations.of(id).is_same_boot(then)).map(|(id, _)| id)
     }
 
     /// A holder that has shown a receipt has recorded the giver's next start, so it has fenced off whoever asks this.
@@ -185,32 +165,22 @@ impl Consensus {
         if self.group == META || !self.takes_part() || !self.is_settled_with(holder) {
             return;
         }
-        let is_silent = self.third(holder).is_some_and(|id| self.bonds.silence(io.now, id) >= SILENCE);
-        let Some(bond) = self.bond_with(io, holder, is_silent) else { return };
-        let body = Body::Receipt(Box::new(self.receipt(io, holder, Some(bond))));
-        let (recorded, term) = (self.persist(io), self.term());
-        self.outbox.extend(self.stable.hold(&io.wal, recorded, Outgoing { to: holder, term, body }));
-    }
-
-    pub(super) fn third(&self, holder: NodeId) -> Option<NodeId> {
-        self.members().voters.iter().copied().find(|&id| id != self.raft.id && id != holder)
-    }
-
-    /// The bond under which it may give that peer a receipt now. Its record must be durable first.
-    pub(super) fn bond_with(&mut self, io: &mut Io, holder: NodeId, may_enter: bool) -> Option<BondId> {
-        let third = self.third(holder);
+        let third = self.members().voters.iter().copied().find(|&id| id != io.id && id != holder);
+        let is_silent = third.is_some_and(|id| self.bonds.silence(io.now, id) >= SILENCE);
         let bond = match self.bonds.current {
             Some(bond) if self.bonds.is_open && bond.ignored == third && self.holder_of(bond) == Some(holder) => {
                 bond.id
             }
-            None if may_enter => {
+            None if is_silent => {
                 io.outputs.events.extend(third.map(|ignored| Event::Bound { group: self.group, holder, ignored }));
                 self.enter_bond(third, Some(holder))
             }
-            _ => return None,
+            _ => return,
         };
         self.bonds.cancel_at = io.now + LAPSE;
-        Some(bond)
+        let body = Body::Receipt(Box::new(self.receipt(io, holder, Some(bond))));
+        let (recorded, term) = (self.persist(io), self.term());
+        self.outbox.extend(self.stable.hold(&io.wal, recorded, Outgoing { to: holder, term, body }));
     }
 
     fn enter_bond(&mut self, ignored: Option<NodeId>, holder: Option<NodeId>) -> BondId {
@@ -230,11 +200,6 @@ impl Consensus {
     }
 
     pub(super) fn ask_witness(&mut self, io: &mut Io, bond: BondId, epoch: u64, wish: Wish) {
-        match wish {
-            Wish::Use { nonce, .. } if self.group == META => return self.recovery.hear_witness(nonce, bond, true),
-            Wish::Cancel if self.group == META => return,
-            _ => {}
-        }
         let tries = &mut self.bonds.unanswered[usize::from(wish == Wish::Cancel)];
         *tries += 1;
         // One that has rejoined only wants its boot logged. Nobody waits for that, so it backs off further.

@@ -3,11 +3,12 @@
 //! Invariant: a receipt is shown only to its giver's next start, and only by the start of the holder that it names.
 //!
 //! A boot or a new container takes the marker, which proves a disk current. A *receipt* stands in for it: the replica's term and
-//! the end of its log, which one peer holds under a [bond](super::bond). A start without proof takes part only after the holder
+//! the end of its log, which one peer holds. A start without proof takes part only after the holder
 //! has heard of it. The holder shows the receipt to that one start, and drops it at the next. A second holder could miss a
 //! start, so there is none. The holder keeps it in memory, where an old disk cannot bring it back.
 //!
-//! A replica gives one at every [orderly stop](super::stop), and all the while that its third voter is silent.
+//! A replica gives one at a [stop](super::stop) that will take the marker. A power cut gives no such warning, so it also gives them
+//! under a [bond](super::bond), all the while that its third voter is silent.
 
 use super::Consensus;
 use crate::io::Io;
@@ -29,7 +30,7 @@ pub(crate) struct Receipt {
     pub(super) members: u64,
     /// As the giver has recorded it.
     holder: Incarnation,
-    /// `None` if the giver has voided its marker instead, as in format 7.
+    /// `None` if the giver has stopped for good, and voided its marker.
     pub(super) bond: Option<BondId>,
     /// Of the giver's map.
     pub(super) epoch: u64,
@@ -99,7 +100,7 @@ impl Consensus {
             self.receipts.held.insert(giver, Held { receipt, starts: 0 });
         }
         if receipt.bond.is_none() {
-            // A giver of format 7 waits for this, even if the receipt is of no use.
+            // Even if the receipt is of no use, so that the giver need not wait.
             self.send(giver, Body::ReceiptKept);
         } else if self.leader() == Some(giver) {
             self.give_running_receipt(io, giver);

@@ -27,7 +27,8 @@ impl Consensus {
             Body::Receipt(receipt) => self.hear_receipt(io, from, *receipt),
             Body::BondCancelled(bond) => self.hear_bond_cancelled(io, from, bond),
             Body::Booted(boot) => self.hear_logged_boot(io, *boot.0),
-            Body::Superseded | Body::ReceiptKept => {}
+            Body::ReceiptKept => self.hear_receipt_kept(),
+            Body::Superseded => {}
             _ if !self.takes_part() || term == 0 => {}
             Body::AskVote { pre, log } => self.asked_for_vote(io, Ballot { from, term, pre, log }),
             Body::Vote { pre: false, granted: true } if term == self.term() => {

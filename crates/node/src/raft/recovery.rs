@@ -267,7 +267,8 @@ impl Recovery {
     }
 
     pub fn wants_start_logged(&self) -> bool {
-        self.floor.is_none() && self.logged_starts.is_none() && self.shares_doubt()
+        let has_last_receipt = self.reports.values().any(|it| it.receipt.is_some_and(|receipt| receipt.bond.is_none()));
+        self.floor.is_none() && self.logged_starts.is_none() && (has_last_receipt || self.shares_doubt())
     }
 
     /// Whether the reports cover all that it can have acknowledged as a voter.
@@ -560,7 +561,9 @@ impl Consensus {
     }
 
     pub(super) fn hear_report(&mut self, io: &mut Io, from: NodeId, nonce: u64, report: Report) {
-        self.hear_report_while_stopping(io, from, nonce, report.disk);
+        if report.disk == RecoveryState::Proven {
+            self.choose_holder(io, from);
+        }
         if self.recovery.hear(from, nonce, report) {
             self.try_to_rejoin(io);
         }
@@ -668,7 +671,6 @@ impl Consensus {
         } else if self.is_foreign() && risk.intact {
             return false;
         }
-        let was_bound = self.give_up_sole_holder(io);
         let overrules = (self.is_outdated() || self.is_foreign()) && !risk.intact;
         if overrules {
             self.overrule_later_unsafe_recovery(io, risk.unix_micros);
@@ -683,7 +685,7 @@ impl Consensus {
                 self.begin_incarnation(io);
             }
         }
-        overrules || was_bound || !self.recovery.is_proven()
+        overrules || !self.recovery.is_proven()
     }
 
     /// For the operator: what its recovery waits for, unless that is over.
@@ -696,10 +698,6 @@ impl Consensus {
         } else if self.is_outdated() || self.recovery.has_only_old_logs(&self.own(io)) {
             let why = "a recovery has gone on from another disk, so this one counts as empty or old; it waits to hear from that one";
             return Some(why.into());
-        } else if let Some(holder) = self.sole_holder() {
-            return Some(format!(
-                "it stopped beside a silent peer, and left a receipt; it waits to hear from node {holder}"
-            ));
         }
         let over = self.recovery.is_proven() && io.wal.is_synced(self.recovery.recorded_in);
         (!over).then(|| self.recovery.describe(&self.own(io), self.leader()))

@@ -32,7 +32,7 @@ use std::time::Duration;
 
 const MAX_CONNECTIONS: u64 = 70_000;
 
-/// Run one storage node until SIGTERM
+/// Run one storage node until SIGTERM, or SIGUSR1 if its machine is shutting down
 #[derive(Debug, clap::Args)]
 pub struct Args {
     /// The node's data folder. It is created if need be
@@ -61,6 +61,11 @@ pub struct Args {
     /// Cores that it may count on. They decide how many threads serve its shards [default: its container's or machine's]
     #[arg(long, overrides_with = "cores")]
     pub cores: Option<NonZeroUsize>,
+    /// Whether /dev/shm outlasts this process. If not, SIGTERM does as SIGUSR1 does
+    /// [default: true, unless it is a container's first process]
+    #[arg(long, env = "LEASEHOLD_KEEPS_SHM", value_name = "BOOL", action = clap::ArgAction::Set)]
+    #[arg(default_value_t = !container::ends_with_this_process(), hide_default_value = true)]
+    pub keeps_shm: bool,
     /// How long another node may be silent before its replicas are rebuilt elsewhere
     #[arg(long, default_value_t = flags::Time(Duration::from_millis(Tuning::default().dead_after_ms)))]
     #[arg(value_name = "TIME")]
@@ -131,7 +136,8 @@ pub fn run(args: Args, worker: Worker) -> Result<ExitCode> {
         connections,
         buffer_bytes,
     })?;
-    // The systemd unit of 0.4 sends SIGUSR1 at a shutdown.
+    shared.loses_marker.store(!args.keeps_shm, SeqCst);
+    signal_hook::flag::register(SIGUSR1, shared.loses_marker.clone())?;
     for signal in [SIGTERM, SIGINT, SIGUSR1] {
         signal_hook::flag::register(signal, shared.stop.clone())?;
     }

@@ -11,8 +11,8 @@
 //! | `split box`, `plan box` | Gives that tag a shard of its own. Time passes until the first replica is born, or the map has the plan |
 //! | `skip 48h` | Sets the oracle forward to there, as a restore does |
 //! | `fill NODE` | Its disk is nearly full |
-//! | `stop NODE` | It transfers its groups, which is the first half of an orderly stop |
-//! | `shut down NODE` | It also gives receipts. `kill` then keeps its marker, and `power off` does not |
+//! | `stop NODE` | It transfers its groups, as at SIGTERM on a machine |
+//! | `shut down NODE` | It also gives receipts, as at SIGUSR1, or at SIGTERM in a container |
 //! | `old builds`, `upgrade WHO..`, `downgrade WHO..` | The first sets the cluster up. The others restart running nodes in turn |
 //! | `finalize`, `formats GROUP` | The first makes none of the command's checks. The second tells of each node's build and folder |
 //! | `await NODE WORDS..`, `await end of split` | Lets time pass until the node logs these words, or no split is planned |

@@ -35,13 +35,7 @@ impl Timeline {
     /// A bond without cause excuses nothing.
     pub fn bind(&mut self, group: GroupId, [giver, holder, ignored]: [NodeId; 3], now: Micros) {
         let causes = [Trouble::Node(ignored), Trouble::Shunned(ignored), Trouble::Noise];
-        let is_silent = |at| causes.iter().any(|&cause| self.has(cause, at));
-        let has_cause = match (self.has(Trouble::Leaving(giver), now), group) {
-            (true, META) => is_silent(now),
-            (true, _) => true,
-            (false, _) => group != META && moments(now.saturating_sub(SILENCE), now).all(is_silent),
-        };
-        if has_cause {
+        if moments(now.saturating_sub(SILENCE), now).all(|at| causes.iter().any(|&cause| self.has(cause, at))) {
             self.bonds.push(Bond { group, giver, holder, ignored, from: now, until: NEVER });
         }
     }
@@ -72,12 +66,9 @@ impl Timeline {
             || partings.any(|spell| (spell.from + LAPSE..spell.until).contains(&at))
     }
 
-    fn can_cancel(&self, &Bond { group, giver, holder, from, .. }: &Bond, at: Micros) -> bool {
+    fn can_cancel(&self, &Bond { giver, holder, from, .. }: &Bond, at: Micros) -> bool {
         let is_well =
             |node, at| [Trouble::Node(node), Trouble::Noise].iter().all(|&it| self.never(it, at, at + ROUND_TRIP));
-        if group == META {
-            return is_well(giver, at) && is_well(holder, at);
-        }
         let has_meta = |at: Micros| {
             self.majority(META, at, at + ROUND_TRIP)
                 && self.failures(META, at.saturating_sub(ELECTION), at + ROUND_TRIP).next().is_none()
@@ -118,20 +109,6 @@ mod tests {
     #[test]
     fn a_bond_is_an_excuse_only_after_a_second_of_silence() {
         assert_eq!([1_800, 2_000].map(|at| is_judged(at, &[NO_HOLDER, NO_META], &[])), [true, false]);
-    }
-
-    #[test]
-    fn a_stop_excuses_a_bond_of_the_meta_group_only_beside_a_silent_peer() {
-        let excuses = |group, troubles: &[Trouble]| {
-            let mut timeline = Timeline::default();
-            troubles.iter().for_each(|&trouble| timeline.begin(trouble, 0));
-            timeline.bind(group, [2, 1, 3], 2_000 * MS);
-            !timeline.bonds.is_empty()
-        };
-        let (stops, silent) = (Trouble::Leaving(2), Trouble::Node(3));
-        let cases: [&[Trouble]; 4] = [&[], &[stops], &[silent], &[stops, silent]];
-        assert_eq!(cases.map(|it| excuses(0, it)), [false, true, true, true]);
-        assert_eq!(cases.map(|it| excuses(META, it)), [false, false, false, true]);
     }
 
     #[test]

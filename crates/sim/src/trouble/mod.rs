@@ -20,8 +20,6 @@ pub enum Trouble {
     Stalled(NodeId),
     /// The node begins to lead the group.
     Elected(GroupId, NodeId),
-    /// The node gives the receipts of an orderly stop.
-    Leaving(NodeId),
     /// A peer is cut off from the node, which may itself be well.
     Shunned(NodeId),
     /// The node is down or paused. Unlike [`Trouble::Node`], this and the next two end with their fault.

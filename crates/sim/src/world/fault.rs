@@ -269,15 +269,13 @@ impl World {
         self.server(node).node.as_mut().expect("it runs").each(leasehold_node::Node::transfer_leaders);
     }
 
-    /// The second half of an orderly stop. The node takes no further part, so it must then be ended.
+    /// Tells a running node that this stop will take its marker. It takes no further part, so it must then be ended.
     pub fn give_receipts(&mut self, node: NodeId) {
         self.note(format_args!("! n{node} gives receipts"));
         self.findings.tally.count("fault: machine shut down");
         self.timeline.add(Trouble::Node(node), Spell { from: self.now, until: self.now + RECOVERY });
-        self.timeline.add(Trouble::Leaving(node), Spell { from: self.now, until: self.now + RECOVERY });
         let server = self.server(node);
-        // Before format 8 it may void its marker.
-        server.copies.doubted |= server.disk.medium().folder.format < 8;
+        server.copies.doubted = true;
         server.node.as_mut().expect("it runs").each(leasehold_node::Node::give_receipts);
         self.wake_soon(Host::Node(node));
     }

@@ -1,4 +1,4 @@
-shut down meta2
+stop meta2
 advance 400ms
 kill meta2
 power off meta1

@@ -1,9 +1,10 @@
-# meta1 forgets the receipt, which meta2 has no need of.
 power off meta3
 advance 1s
-shut down meta2
+stop meta2
+advance 100ms
 kill meta2
-shut down meta1
+stop meta1
+advance 100ms
 kill meta1
 restart meta2
 advance 1s

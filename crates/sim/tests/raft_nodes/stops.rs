@@ -11,12 +11,14 @@ fn settled(seed: u64) -> Cluster {
     cluster
 }
 
-/// As the server does it: each node begins after its delay, and exits once its receipts are kept, or after a second.
-fn stop(cluster: &mut Cluster, delays: &[(NodeId, u64)]) {
+/// As the server does it: each node begins after its delay. If it expects to lose its marker, it exits once its receipts are kept,
+/// or after a second.
+fn stop(cluster: &mut Cluster, delays: &[(NodeId, u64)], keeps_marker: impl Fn(NodeId) -> bool) {
     for ms in 0..2_000 {
         for &(id, delay) in delays.iter().filter(|(_, delay)| ms >= *delay) {
             let Some(node) = cluster.host(id).node.as_mut() else { continue };
-            node.give_receipts();
+            node.transfer_leaders();
+            (!keeps_marker(id)).then(|| node.give_receipts());
             if node.receipts_kept() || ms >= delay + 1_000 {
                 cluster.kill(id);
             }
@@ -36,14 +38,15 @@ fn serves(cluster: &Cluster) -> bool {
 
 #[test]
 fn beside_a_dead_node_each_survivor_stops_and_rejoins_with_or_without_its_marker() {
-    for (dead, dead_for, has_marker) in
-        (1..=3).flat_map(|dead| [0, 200, 3_000].into_iter().flat_map(move |ms| [(dead, ms, true), (dead, ms, false)]))
+    let markers = [(true, true), (false, false), (false, true)];
+    for (dead, dead_for, (expects_marker, has_marker)) in
+        (1..=3).flat_map(|dead| [0, 200, 3_000].into_iter().flat_map(move |ms| markers.map(|it| (dead, ms, it))))
     {
         let mut cluster = settled(dead);
         power_off(&mut cluster, dead);
         cluster.pass(dead_for);
         for (round, id) in [1, 2, 3, 1, 2, 3].into_iter().filter(|&id| id != dead).enumerate() {
-            stop(&mut cluster, &[(id, 0)]);
+            stop(&mut cluster, &[(id, 0)], |_| expects_marker);
             start(&mut cluster, id, has_marker);
             cluster.wait_for(2_000, |cluster| serves(cluster));
             sell(&mut cluster, &format!("seat{round}"));
@@ -58,7 +61,7 @@ fn nodes_that_stop_together_come_back() {
     for (second, third) in delays.into_iter().flat_map(|second| delays.map(|third| (second, third))) {
         for markers in [[true; 3], [false; 3], [true, false, true], [false, true, false]] {
             let mut cluster = settled(second + third);
-            stop(&mut cluster, &[(1, 0), (2, second), (3, third)]);
+            stop(&mut cluster, &[(1, 0), (2, second), (3, third)], |id| markers[id as usize - 1] && second % 2 == 0);
             (1..=3).zip(markers).for_each(|(id, has_marker)| start(&mut cluster, id, has_marker));
             cluster.wait_for(3_000, |cluster| serves(cluster));
             cluster.pass(500);
@@ -68,7 +71,7 @@ fn nodes_that_stop_together_come_back() {
         }
         let mut cluster = settled(second + third);
         power_off(&mut cluster, 3);
-        stop(&mut cluster, &[(1, second), (2, third)]);
+        stop(&mut cluster, &[(1, second), (2, third)], |_| true);
         [1, 2].into_iter().for_each(|id| cluster.start(id));
         sell(&mut cluster, "second");
     }
@@ -107,14 +110,14 @@ fn a_snapshot_of_a_stopped_node_loses_nothing_wherever_the_stop_is_cut_short() {
         let leader = cluster.leader(SHARD).unwrap();
         assert_eq!(cluster.has(leader, "seat"), is_sold);
     }
-    assert!((1..12).contains(&sales), "the stops are cut short both before and after the bond: {sales}");
+    assert!((1..12).contains(&sales), "the stops are cut short both before and after the receipt: {sales}");
 }
 
 #[test]
 fn a_node_that_stopped_among_both_peers_goes_on_by_its_marker_with_either() {
     for (stopped, dead) in (1..=3).flat_map(|id| [(id, id % 3 + 1), (id, (id + 1) % 3 + 1)]) {
         let mut cluster = settled(stopped);
-        stop(&mut cluster, &[(stopped, 0)]);
+        stop(&mut cluster, &[(stopped, 0)], |_| true);
         power_off(&mut cluster, dead);
         cluster.start(stopped);
         cluster.wait_for(1_500, |cluster| serves(cluster));

@@ -1,5 +1,6 @@
-# seat1 holds the receipt, and misses the start after which seat2 sells a seat with seat3. Then seat2's disk goes back to the stop.
-shut down seat2
+# seat1 misses the start after which seat2 sells a seat with seat3. Then seat2's disk goes back to the stop.
+stop seat2
+advance 100ms
 kill seat2
 back up seat2
 cut seat1
