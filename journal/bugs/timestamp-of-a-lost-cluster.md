@@ -52,3 +52,19 @@ Before the restore a new cluster knows of no other, and takes any number that it
 
 **Tests.** `a_timestamp_of_the_old_cluster_is_refused_after_a_restore` and the three after it, `an_unsafe_recovery_forgets_no_restore`, and those in `meta/src/foreign.rs`.
 `a_timestamp_of_a_cluster_that_was_ahead_of_the_line_is_refused_when_the_new_one_reaches_it` replaces a test that asked for a higher leap, which no design without a clock can give.
+
+## What is open
+
+If the leap has fallen short, an old timestamp still passes once an operator has given the word, and once in 32,768 before. Until the word, 30,000 transactions can commit without the meta group, and not 65,000.
+I first wrote both into the fault model. They are known issues, each with a test that is expected to fail. No small change ends either:
+
+| Change | Why not |
+|---|---|
+| The command refuses while it could be too early | That depends on numbers that applications have saved and not yet shown. No node knows of them, and no wait bounds them |
+| It refuses after a recent refusal of an old timestamp | That misses the consumer that is down, which is the one at risk |
+| Delete the command | A restored cluster would refuse its commits' timestamps for good, which breaks programs of 0.4.1. The 30,000 and the one in 32,768 would be for good too |
+| Delete it, and take the few steps above a check as well | With 32 steps, one in 1,000 passes for good. A commit that took more steps is refused |
+| Keep the checks to the 535 steps that 65,000 leave | One in 535 passes, and so do ordinary clusters' commits, which take just those steps |
+| The oracle leaves out every second timestamp after a restore, and commits step on into it | This would end the 30,000. But shards and the oracle work out a timestamp's last step from the number alone, and P3 rests on their agreeing. It would depend on each one's map, and halve the oracle's rounds for good |
+
+Only a timestamp that names its cluster ends the kind, as a cursor does. That takes a wider type in every client.

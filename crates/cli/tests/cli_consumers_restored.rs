@@ -139,9 +139,9 @@ async fn so_is_one_of_a_cluster_that_was_restored_earlier_from_the_same_backup_o
     }
 }
 
-/// It had been restored twice. The new cluster reaches its timestamps after a week, and with a clock that is behind at any time.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_timestamp_of_a_cluster_that_was_ahead_of_the_line_is_refused_when_the_new_one_reaches_it() {
+/// A restored cluster that has reached the timestamps of an old one, with some from before and after that one trusted its own.
+/// The old one had been restored twice. The new one gets there after a week, and with a clock that is behind at any time.
+async fn overtake() -> (Site, Client, [Timestamp; 2], [Timestamp; 2]) {
     let [first, second, old, new] = [(); 4].map(|()| Site::start(1, 1));
     let (backup, db) = (back_up(&first), connect(&new).await);
     second.ok(&["restore", &backup]);
@@ -155,6 +155,22 @@ async fn a_timestamp_of_a_cluster_that_was_ahead_of_the_line_is_refused_when_the
     let ahead = saved[1].tick() - db.timestamp().await.unwrap().tick();
     assert!(ahead > 6 * DAY);
     db.call_leader(META, Request::SkipPast(saved[1])).await.unwrap();
+    (new, db, checked, saved)
+}
+
+/// An open bug: journal/bugs/timestamp-of-a-lost-cluster.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the watch skips commits")]
+async fn a_timestamp_of_the_old_cluster_is_refused_although_an_operator_has_said_that_none_is_left() {
+    let (new, db, _, saved) = overtake().await;
+    expect_refused(&db, &saved).await;
+    new.ok(&["trust-timestamps"]);
+    assert!(open(&db, WatchOptions::default().since(saved[0])).await.is_err(), "the watch skips commits");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_timestamp_of_a_cluster_that_was_ahead_of_the_line_is_refused_when_the_new_one_reaches_it() {
+    let (new, db, checked, saved) = overtake().await;
     let is_refused = async |at| db.snapshot_at(at).await.err() == Some(Error::TooOld);
     expect_refused(&db, &saved).await;
     // Each of these has the new cluster's check with a chance of 1 in 32,768.

@@ -116,6 +116,15 @@ mod tests {
         assert!(rounds.filter(|&at| is_own(checked(&old, at))).count() < 10);
     }
 
+    /// An open bug: journal/bugs/timestamp-of-a-lost-cluster.md.
+    #[test]
+    #[should_panic(expected = "fewer can commit")]
+    fn a_check_leaves_65_000_commits_their_steps() {
+        let restored = leasehold_proto::format::Since(Restored { at: Timestamp(1), is_in_doubt: true });
+        let at = checked(&ClusterMap { restored, ..ClusterMap::default() }, Timestamp::from_tick(16));
+        assert!(at.last_step().0 - at.0 >= 65_000, "fewer can commit while the meta group is away");
+    }
+
     #[test]
     fn nightly_restores_of_each_others_backups_stay_on_the_line() {
         let last = (1..=1_000).fold(0, |last, night| leap(last + DAY, NOW + night * DAY));
