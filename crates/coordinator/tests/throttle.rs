@@ -229,6 +229,27 @@ fn a_delay_that_refusing_does_not_shorten_is_put_up_with() {
     assert_eq!(rig.run(10_000, 1).refused, 0);
 }
 
+#[test]
+fn a_leaders_window_holds_back_reads_but_not_the_feed() {
+    let ranges = Ranges(vec![(Key::new(), None)]);
+    let list = ListWrites { txns: Vec::new(), ranges, page: 1, resume: None, prefetched: None };
+    for (request, sent) in [(Request::ListWrites(list), 3), (Request::Timestamp, 1)] {
+        let mut rig = Rig::new();
+        rig.window = Some(CALL_BYTES);
+        rig.run(10, 1);
+        rig.run(100, 0);
+        for _ in 0..3 {
+            let handle = rig.coordinator.begin(Options::default()).unwrap();
+            rig.coordinator.submit(rig.now, handle, Op::Raw { group: 0, layout: 0, request: request.clone() });
+        }
+        let outputs = std::iter::from_fn(|| rig.coordinator.poll());
+        assert_eq!(
+            outputs.filter(|it| matches!(it, Output::Send { call, .. } if call.request == request)).count(),
+            sent
+        );
+    }
+}
+
 /// The leader grants a window, and is slow for half of each second.
 fn run_on_a_busy_machine(rig: &mut Rig, seconds: u32, rate: u32) -> Vec<u32> {
     rig.window = Some(20 * CALL_BYTES);

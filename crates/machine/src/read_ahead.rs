@@ -16,7 +16,7 @@ pub struct Read {
 
 impl Read {
     pub fn is_of_feed(&self) -> bool {
-        matches!(self.request, Request::ListCommits(_) | Request::ListWrites(_))
+        self.request.is_for_feed()
     }
 }
 

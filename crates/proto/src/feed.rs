@@ -51,6 +51,12 @@ impl Ranges {
     }
 }
 
+impl crate::Request {
+    pub fn is_for_feed(&self) -> bool {
+        matches!(self, Self::ListCommits(_) | Self::ListWrites(_))
+    }
+}
+
 /// To a primary: the transactions that it has committed above `after`, and that may have written in `ranges`. A caller that
 /// is given none is sent a [`crate::Notice::Committed`] once there may be one.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

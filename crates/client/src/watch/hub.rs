@@ -276,6 +276,7 @@ impl Hub {
         let mut reader = Reader::new(self.client.clone(), ranges, self.part, cursor, page, self.memory.clone()).ok()?;
         // Behind the others it would fall back, and add its members to them.
         reader.line = Line::default();
+        reader.lists_ahead = false;
         Some(reader)
     }
 }

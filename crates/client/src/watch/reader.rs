@@ -17,6 +17,9 @@ const PAUSE: Duration = Duration::from_micros(FEED_PAUSE);
 const IDLE: Duration = Duration::from_micros(FEED_IDLE);
 const IDLE_FOR_EACH_SHARD: Duration = Duration::from_millis(2);
 
+/// A feed is busy if its [interval](Feed::interval) is shorter.
+const BUSY: Duration = Duration::from_secs(1);
+
 /// Longer than an election takes.
 const STALL: Duration = Duration::from_secs(1);
 
@@ -28,6 +31,8 @@ pub(super) struct Reader {
     /// Covers the batches that are being fetched, and the last one until the next is asked for.
     pub share: Share,
     pub line: Line,
+    /// A hub does not. It would seldom be current then, and would take that for having fallen behind.
+    pub lists_ahead: bool,
     feed: Feed,
     calls: Calls,
     /// The last round whose calls have been sent.
@@ -62,6 +67,7 @@ impl Reader {
             feed: if client.permissions.is_none() { feed.unlimited() } else { feed },
             news: client.pool().feed_news.subscribe(),
             line: client.hubs().line.clone(),
+            lists_ahead: true,
             client,
             ranges,
             part,
@@ -168,10 +174,21 @@ impl Reader {
 
     async fn await_reply(&mut self) -> Result<()> {
         self.asked_at.get_or_insert_with(Instant::now);
+        if self.interval().is_some_and(|interval| self.listed_at.elapsed() >= interval) {
+            self.listed_at = Instant::now();
+            self.feed.list_ahead();
+        }
         self.make_room().await?;
         self.send_new_calls();
-        let joined = self.calls.next().await;
-        self.receive(joined.expect("a feed without a batch has calls"))
+        let joined = match self.interval() {
+            Some(interval) => timeout_at(self.listed_at + interval, self.calls.next()).await,
+            None => Ok(self.calls.next().await),
+        };
+        joined.map_or(Ok(()), |joined| self.receive(joined.expect("a feed without a batch has calls")))
+    }
+
+    fn interval(&self) -> Option<Duration> {
+        self.feed.interval().filter(|_| self.lists_ahead).map(Duration::from_micros)
     }
 
     fn send_new_calls(&mut self) {
@@ -191,7 +208,10 @@ impl Reader {
                 (call, client.call_planned(call.shard, layout, request).await)
             });
         }
-        self.calls.start(&self.line, &self.client.pool().drivers[0].threads.work, calls);
+        // A busy feed's calls are each about many commits. In the line its rounds could not overlap.
+        let is_busy = self.interval().is_some_and(|interval| interval < BUSY);
+        let line = if is_busy { &Line::default() } else { &self.line };
+        self.calls.start(line, &self.client.pool().drivers[0].threads.work, calls);
     }
 
     /// A failure is reported only once the commits before it have been given.

@@ -4,22 +4,24 @@
 //!
 //! The primaries list their commits. Those are cut into batches, and the shards that a batch wrote then list the values. A
 //! feed that is behind lists ahead and fetches several batches at once, so its rate does not depend on the round trip.
-//! Among many shards one is nearly always slow, and holds up all later batches. So both reach a [`HORIZON`] ahead.
+//! Among many shards one is nearly always slow, and holds up all later batches. So both reach a [`HORIZON`] ahead, and the
+//! others are not kept waiting for it: a busy feed [lists ahead](Feed::list_ahead), and each shard gives values at its own pace.
 //!
 //! The driver sends the [requests](Feed::request) of [`Feed::calls`] to the shards' leaders, and brings the replies to
 //! [`Feed::answer`], until [`Feed::take`] has a batch. A call is made again for as long as it has a request.
 
-mod batch;
+mod batches;
 mod listing;
+#[cfg(test)]
+mod peak;
 #[cfg(test)]
 mod tests;
 
 use crate::ops::refusal;
 use crate::{Cursor, Error, MS, Micros};
-use batch::Batch;
+use batches::{Batch, Batches};
 use leasehold_proto::*;
 use listing::Listing;
-use std::collections::VecDeque;
 
 /// How long commits gather after a batch that has reached the present, unless there are many shards.
 pub const FEED_PAUSE: Micros = 40 * MS;
@@ -41,7 +43,7 @@ const LISTED_BYTES: usize = 256;
 const SHARDS_FOR_BATCH: usize = 64;
 const MOST_GROWTH: usize = 8;
 
-/// The replies to one round of calls share this many pages, and none has more than one.
+/// Unless they are expected to need more, the replies to one round of calls share this many pages. None has more than one.
 const PAGES_IN_ROUND: usize = 16;
 
 /// The batches may take this many pages. Past their room all but the first are dropped. If it has this many alone, and several
@@ -50,7 +52,7 @@ const PAGES_IN_BATCHES: usize = 64;
 
 /// A feed keeps up if what it has asked for at once took longer to commit than the slowest shard takes to answer. So the
 /// lists and the batches may take up to so many times their usual room, to span this time.
-const HORIZON: Micros = 2_000 * MS;
+const HORIZON: Micros = 5_000 * MS;
 const MOST_STRETCH: usize = 8;
 
 /// With more ranges, it costs the primaries more to be sent them than to list all their commits.
@@ -95,11 +97,11 @@ fn share_of_round(page: usize, own: usize, all: usize) -> u32 {
     (PAGES_IN_ROUND * page / all).saturating_mul(own).clamp(page.div_ceil(64), page) as u32
 }
 
-/// One shard's part in a listing or a batch.
+/// A primary's part in a round of lists, or one ask for values.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct FeedCall {
     pub shard: GroupId,
-    /// Listings and batches are numbered together, from one, as they begin.
+    /// Those rounds and asks are numbered together, from one, as they begin.
     pub round: u64,
 }
 
@@ -116,13 +118,13 @@ pub struct Feed {
     cursor: Cursor,
     listing: Listing,
     /// In order. They have the first of the listing's commits.
-    batches: VecDeque<Batch>,
+    batches: Batches,
     /// Whether the batches, with those that have been taken, cover all that has been listed.
     is_all_batched: bool,
     rounds: u64,
     page: usize,
     most_in_batch: usize,
-    /// How many batches it fetches at once. That grows only while the application has to wait for them.
+    /// How many full batches it fetches at once. That grows only while the application has to wait for them.
     depth: usize,
     /// The bytes that they may take.
     room: usize,
@@ -145,7 +147,7 @@ impl Feed {
             heard_layout: 0,
             cursor,
             listing: Listing::default(),
-            batches: VecDeque::new(),
+            batches: Batches::default(),
             is_all_batched: true,
             rounds: 0,
             page: limits::CHUNK_BYTES,
@@ -191,7 +193,7 @@ impl Feed {
     /// Forgets all that it has been told, and goes on from another of this cluster's cursors.
     pub fn seek(&mut self, cursor: Cursor) {
         self.listing.seek(cursor);
-        self.batches.clear();
+        self.batches.truncate(0);
         (self.cursor, self.is_all_batched, self.depth) = (cursor, true, 1);
         (self.is_current, self.is_idle) = (false, false);
         self.plan();
@@ -238,6 +240,20 @@ impl Feed {
         (self.listing.shards() as Micros * PAUSE_FOR_EACH_SHARD).clamp(FEED_PAUSE, FEED_IDLE)
     }
 
+    /// How long after a round of lists the next is worth its calls, although the first has not ended or its batches are not whole.
+    /// That is the time in which half a batch commits, so a quiet feed makes one round at a time.
+    pub fn interval(&self) -> Option<Micros> {
+        let interval = self.listing.time_for(self.most_listed().div_ceil(2))?;
+        (interval <= HORIZON).then(|| interval.max(self.pause()))
+    }
+
+    /// For the driver to call at each [interval](Feed::interval), while it waits for a batch.
+    pub fn list_ahead(&mut self) {
+        if self.runs_low() {
+            self.list();
+        }
+    }
+
     /// Whether the last batch reached the present, and no primary had a commit. They then all tell of their next.
     pub fn is_idle(&self) -> bool {
         self.is_idle
@@ -245,21 +261,17 @@ impl Feed {
 
     /// About how much memory it takes.
     pub fn bytes(&self) -> usize {
-        self.listing.len() * ITEM_BYTES + self.batch_bytes()
-    }
-
-    fn batch_bytes(&self) -> usize {
-        self.batches.iter().map(Batch::bytes).sum()
+        self.listing.len() * ITEM_BYTES + self.batches.bytes()
     }
 
     /// About how much more it will take once its calls have been answered. A row can take a reply past its page.
     pub fn most_in_replies(&self) -> usize {
-        self.listing.most_in_replies(self.page) + 2 * self.batches.iter().map(Batch::pages).sum::<usize>()
+        self.listing.most_in_replies(self.page) + 2 * self.batches.pages()
     }
 
     /// Whether every primary has answered, and a batch is being fetched.
     pub fn has_listed(&self) -> bool {
-        !self.batches.is_empty()
+        self.batches.front().is_some()
     }
 
     /// The number of the last round that has begun.
@@ -269,51 +281,43 @@ impl Feed {
 
     /// Those of the rounds after `round` that still have a request.
     pub fn calls(&self, round: u64) -> impl Iterator<Item = FeedCall> {
-        let batches = self.batches.iter().filter(move |batch| batch.round > round).flat_map(Batch::calls);
-        batches.chain(self.listing.calls().take_while(move |call| call.round > round))
+        self.batches.calls(round).chain(self.listing.calls(round))
     }
 
     /// `None` once the call has its whole answer, or is no longer wanted.
     pub fn request(&self, call: FeedCall) -> Option<Request> {
-        match self.batches.iter().find(|batch| batch.round == call.round) {
-            Some(batch) => batch.request(call.shard, &self.ranges).map(Request::ListWrites),
-            None => self
-                .listing
-                .request(call, self.all_keys.as_ref().unwrap_or(&self.ranges), self.page)
-                .map(Request::ListCommits),
-        }
+        let list = || self.listing.request(call, self.all_keys.as_ref().unwrap_or(&self.ranges), self.page);
+        self.batches.request(call, &self.ranges).map(Request::ListWrites).or_else(|| list().map(Request::ListCommits))
     }
 
     /// Whether the next batch needs this call. The failure of any other need not be reported yet.
     pub fn waits_for(&self, call: FeedCall) -> bool {
-        call.round == self.batches.front().map_or(self.listing.round(), |batch| batch.round)
+        if self.has_listed() { self.batches.waits_for(call) } else { self.listing.waits_for(call) }
     }
 
     /// Takes the reply to the call's last request.
     pub fn answer(&mut self, call: FeedCall, response: Response) -> Result<(), Error> {
-        match (response, self.batches.iter_mut().find(|batch| batch.round == call.round)) {
-            (Response::Commits(mut listed), None) => {
+        match response {
+            Response::Commits(mut listed) => {
                 if let (Some(_), Some(owners)) = (&self.all_keys, &self.owners) {
                     listed.commits.retain_mut(|(.., shards)| {
                         shards.retain(|shard| owners.binary_search(shard).is_ok());
                         !shards.is_empty()
                     });
                 }
-                self.is_all_batched &= !self.listing.add(call, listed, self.cursor, self.page);
+                let step = self.interval().map_or(Micros::MAX, |interval| interval / 2);
+                self.is_all_batched &= !self.listing.add(call, listed, self.cursor, self.page, step);
             }
-            (Response::Writes(listed), Some(batch)) => batch.add(call.shard, listed),
-            (Response::Writes(_), None) => {}
-            (Response::Moved { layout }, _) => self.heard_layout = self.heard_layout.max(layout),
-            (response, _) => return Err(refusal(response)),
+            Response::Writes(listed) => self.batches.add(call, listed),
+            Response::Moved { layout } => self.heard_layout = self.heard_layout.max(layout),
+            response => return Err(refusal(response)),
         }
-        let most_bytes = PAGES_IN_BATCHES * self.page;
-        let is_too_large = |batch: &mut Batch| batch.bytes() > most_bytes && batch.len() > 1;
-        let room = self.batches.iter().map(|batch| batch.room).max().unwrap_or(0);
-        if self.batch_bytes() > room || self.batches.front_mut().is_some_and(is_too_large) {
+        let is_too_large = |batch: &&Batch| batch.bytes() > PAGES_IN_BATCHES * self.page && batch.len() > 1;
+        if let Some(batch) = self.batches.front().filter(is_too_large) {
+            (self.most_in_batch, self.is_all_batched, self.depth) = (batch.len().div_ceil(8), false, 1);
+            self.batches.truncate(0);
+        } else if self.batches.bytes() > self.batches.room() {
             self.narrow();
-            if let Some(batch) = self.batches.pop_front_if(is_too_large) {
-                (self.most_in_batch, self.is_all_batched) = (batch.len().div_ceil(8), false);
-            }
         }
         self.plan();
         Ok(())
@@ -328,43 +332,62 @@ impl Feed {
 
     /// A batch may be empty.
     pub fn take(&mut self) -> Option<Vec<Committed>> {
-        let batch = self.batches.pop_front_if(|batch| batch.is_whole());
+        let batch = self.batches.pop();
         let was_awaited = std::mem::replace(&mut self.was_awaited, batch.is_none());
-        let (batch, most_bytes) = (batch?, PAGES_IN_BATCHES * self.page);
-        if batch.bytes() < most_bytes / 4 {
-            self.most_in_batch = self.most_in_batch.max(2 * batch.len()).min(self.most_listed());
+        let batch = batch?;
+        if batch.len() > 0 {
+            self.expect_more_like(&batch, was_awaited);
         }
-        let full_bytes = batch.bytes().div_ceil(batch.len().max(1)) * self.most_in_batch;
-        let span = batch.end.complete_through().tick().saturating_sub(self.cursor.complete_through().tick());
-        let to_horizon = (batch.bytes() as u64).saturating_mul(HORIZON) / span.max(1);
-        self.room = (to_horizon as usize).clamp(most_bytes, MOST_STRETCH * most_bytes);
-        let fitting = (self.room * 7 / 8 / full_bytes.max(1)).clamp(1, MOST_DEPTH * self.room / most_bytes);
-        self.depth = fitting.min(if was_awaited { 4 * self.depth } else { self.depth });
         self.cursor = batch.end;
         self.listing.forget(batch.len());
-        self.is_current = self.is_all_batched && self.batches.is_empty() && !self.listing.is_behind();
+        self.is_current = self.is_drained() && !self.listing.is_behind();
         self.is_idle = self.is_current && self.listing.found() == 0;
         self.plan();
         Some(batch.finish())
     }
 
+    fn expect_more_like(&mut self, batch: &Batch, was_awaited: bool) {
+        let (bytes, most_bytes) = (batch.bytes(), PAGES_IN_BATCHES * self.page);
+        if bytes < most_bytes / 4 {
+            self.most_in_batch = self.most_in_batch.max(2 * batch.len()).min(self.most_listed());
+        }
+        let full_bytes = bytes.div_ceil(batch.len()) * self.most_in_batch;
+        let span = batch.end.complete_through().tick().saturating_sub(self.cursor.complete_through().tick());
+        let to_horizon = (bytes as u64).saturating_mul(HORIZON) / span.max(1);
+        self.room = (to_horizon as usize).clamp(most_bytes, MOST_STRETCH * most_bytes);
+        let fitting = (self.room * 7 / 8 / full_bytes.max(1)).clamp(1, MOST_DEPTH * self.room / most_bytes);
+        self.depth = fitting.min(if was_awaited { 4 * self.depth } else { self.depth });
+    }
+
+    /// Whether all that it has asked for has been taken.
+    fn is_drained(&self) -> bool {
+        self.is_all_batched && !self.has_listed() && !self.listing.is_under_way()
+    }
+
+    fn runs_low(&self) -> bool {
+        self.listing.commits(0).len() < 2 * self.depth * self.most_in_batch
+    }
+
+    fn list(&mut self) {
+        self.rounds += 1;
+        self.listing.begin(self.rounds, self.page);
+    }
+
     /// Begins the rounds that are due.
     fn plan(&mut self) {
-        while !self.is_all_batched && self.batches.len() < self.depth {
-            let commits = self.listing.commits(self.batches.iter().map(Batch::len).sum());
-            let (listed, frontier) = (commits.len(), Cursor::after(self.cursor.cluster, self.listing.frontier()));
-            self.rounds += 1;
-            let batch = Batch::new(self.rounds, commits, self.most_in_batch, frontier, self.page, self.room);
-            self.is_all_batched = batch.len() == listed;
-            self.batches.push_back(batch);
+        while !self.is_all_batched
+            && let batched = self.batches.commits()
+            && (!self.has_listed() || self.depth > 1 && batched <= (self.depth - 1) * self.most_in_batch)
+        {
+            let frontier = Cursor::after(self.cursor.cluster, self.listing.frontier());
+            self.is_all_batched =
+                self.batches.push(self.listing.commits(batched), self.most_in_batch, frontier, self.room);
         }
-        let is_drained = self.is_all_batched && self.batches.is_empty();
-        let runs_low = self.listing.commits(0).len() < 2 * self.depth * self.most_in_batch;
+        self.batches.ask(&mut self.rounds, self.page, self.part.1);
         // After a round that has found more than a batch, as many more have probably committed already.
         let has_more = self.listing.is_behind() || self.listing.found() > self.most_listed();
-        if !self.listing.is_under_way() && (is_drained || self.depth > 1 && has_more && runs_low) {
-            self.rounds += 1;
-            self.listing.begin(self.rounds, self.page);
+        if self.is_drained() || !self.listing.is_under_way() && self.depth > 1 && has_more && self.runs_low() {
+            self.list();
         }
     }
 }

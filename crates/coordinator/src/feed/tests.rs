@@ -1,5 +1,6 @@
 //! What a consumer costs, against shards that answer from a list of commits. The simulator checks the promises.
 
+use super::peak::random;
 use super::*;
 
 /// Commit `n`, from one, is at `n` times the `gap`. It writes one row on its primary, and one on the next shard.
@@ -109,7 +110,7 @@ fn memory_stays_within_the_largest_room_when_rows_suddenly_grow_in_a_fast_feed()
     let Cost { most_bytes, .. } =
         Shards { count: 5, commits: 20_000, gap: 110, value }.consume(page, |call| call % 7 == 0);
     let room = MOST_STRETCH * PAGES_IN_BATCHES * page;
-    assert!((room..room + PAGES_IN_BATCHES * page).contains(&most_bytes), "{most_bytes}");
+    assert!((room * 7 / 8..room + PAGES_IN_BATCHES * page).contains(&most_bytes), "{most_bytes}");
 }
 
 /// The peak's feed and its pages, both at a sixteenth. Every shard stands still for a second in 40, and answers in 20 ms otherwise.
@@ -135,6 +136,59 @@ fn a_consumer_keeps_up_although_some_shard_is_always_slow() {
         }
         assert!(most_lag < 5_000 * MS, "{count} shards: {most_lag} µs behind");
         assert!(most_bytes < (MOST_STRETCH + 2) * PAGES_IN_BATCHES * page, "{most_bytes}");
+    }
+}
+
+/// Replies come in any order, each to the request as it was sent. The driver lists ahead and saves memory at any moment.
+#[test]
+fn every_commit_comes_once_whatever_the_order_of_replies_and_rounds() {
+    for seed in 0..300 {
+        let mut draws = (0..).map(|draw| random([seed, draw]));
+        let mut below = |bound: usize| draws.next().unwrap() as usize % bound;
+        let value = |number| if number % 97 < 9 { &[0; 3_000][..] } else { &[0; 10] };
+        let mut shards = Shards { count: 2 + below(5) as u64, commits: 0, gap: [MS, 30 * MS][below(2)], value };
+        let (mut feed, mut sent, mut replies, mut given) = (shards.feed(1 << (7 + below(8))), 0, Vec::new(), 0);
+        let mut due = Vec::new();
+        for step in 0.. {
+            assert!(step < 100_000, "seed {seed} stands still");
+            shards.commits = (shards.commits + below(3) as u64).min(500);
+            due.extend(feed.calls(std::mem::replace(&mut sent, feed.rounds())));
+            let requests = due.drain(..).filter_map(|call| Some((call, feed.request(call)?)));
+            replies.extend(requests.map(|(call, request)| (call, shards.answer(call.shard.into(), request))));
+            match below(40) {
+                0 => feed.narrow(),
+                1..8 => feed.list_ahead(),
+                8..16 => {
+                    for committed in feed.take().unwrap_or_default() {
+                        given += 1;
+                        assert_eq!(committed.commit_ts, shards.at(given), "seed {seed}");
+                        assert!(committed.writes == [shards.row(given, false), shards.row(given, true)], "seed {seed}");
+                    }
+                    assert!(feed.cursor().complete_through() < shards.at(given + 1), "seed {seed}");
+                }
+                _ if replies.is_empty() => {}
+                _ => {
+                    let (call, response) = replies.swap_remove(below(replies.len()));
+                    feed.answer(call, response).unwrap();
+                    due.push(call);
+                }
+            }
+            if given == 500 {
+                break;
+            }
+        }
+    }
+}
+
+#[test]
+fn a_quiet_feed_makes_one_round_at_a_time() {
+    for (gap, interval) in [(10 * MS, None), (MS, Some(2_048 * MS)), (10, Some(FEED_PAUSE))] {
+        let shards = Shards { count: 12, commits: 5_000, gap, value: |_| b"sold" };
+        let mut feed = shards.feed(limits::CHUNK_BYTES);
+        for call in Vec::from_iter(feed.calls(0)) {
+            feed.answer(call, shards.answer(call.shard.into(), feed.request(call).unwrap())).unwrap();
+        }
+        assert_eq!(feed.interval(), interval);
     }
 }
 

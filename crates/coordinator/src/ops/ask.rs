@@ -98,8 +98,7 @@ impl Ask {
             return Err(Error::Invalid(format!("the cluster has no shard {group}")));
         }
         // The feed would only ask again, behind an answer that may still be on its way.
-        let is_for_feed = matches!(request, Request::ListCommits(_) | Request::ListWrites(_));
-        let give_up_at = if is_for_feed { Micros::MAX } else { world.give_up_at() };
+        let give_up_at = if request.is_for_feed() { Micros::MAX } else { world.give_up_at() };
         txn.call_under(layout, world, Target::Leader(group), request);
         Ok(Ask { give_up_at, ..Ask::new(Kind::Raw, world) })
     }

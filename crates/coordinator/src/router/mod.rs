@@ -293,7 +293,8 @@ impl Router {
     /// Sends the call, or has it wait for the window.
     fn offer(&mut self, id: u64, call: &mut OpenCall) {
         let window = &mut self.route_to(call.target).window;
-        if window.applies() {
+        // A consumer reads for hundreds of coordinators, and its large answers wait for room on the leader's link anyway.
+        if window.applies() && (window.own.is_some() || !call.request.is_for_feed()) {
             let is_first_lock = matches!(call.request, Request::Lock(Lock { open: Some(_), .. }));
             window.join(id, is_first_lock, if call.room.is_some() { 0 } else { Size::of(&call.request).bytes as u32 });
         } else {

@@ -23,7 +23,7 @@
 //! | `extend bob 5m` | With his last handle |
 //! | `abort bob`, `announce bob to SHARD`, `held SHARD` | `announce` tells a shard of his verdict |
 //! | `date on SHARD` | Asks whether her snapshot shows later commits of that primary |
-//! | `follow [from bob] [part 2 of 4] [as NAME]` | Consumes the change feed from the beginning, or from Bob's first snapshot |
+//! | `follow [from bob] [part 2 of 4] [page 500] [as NAME]` | Consumes the change feed from the beginning, or from Bob's first snapshot |
 //! | `stop at STEP`, `go on` | `STEP` is a [`Step`] |
 
 use super::Story;
@@ -254,7 +254,8 @@ impl Story {
         let name = if let [.., "as", name] = *words { Some(name.to_owned()) } else { None };
         let number = |word: &str| word.parse::<usize>().expect("a number");
         let part = words.windows(4).find(|it| it[0] == "part").map_or((0, 1), |it| (number(it[1]) - 1, number(it[3])));
-        let (range, page) = ((Key::new(), None), usize::MAX);
+        let page = words.windows(2).find(|it| it[0] == "page").map_or(usize::MAX, |it| number(it[1]));
+        let range = (Key::new(), None);
         self.world
             .subscribe(Habits { range, part, name, app: Some(app), pause: FEED_PAUSE, page, restless_until: 0 }, after);
     }

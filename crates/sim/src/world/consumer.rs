@@ -11,8 +11,8 @@ use leasehold_coordinator::{
     Answer, Committed, Cursor, Error, FEED_IDLE, Feed, FeedCall, Handle, Op, Options, Subscription,
 };
 use leasehold_proto::{
-    Bookmark, ClusterMap, DEFAULT_KEEP_MS, FeedPlace, Key, META, NodeId, PIN_MS, Ranges, Request, Response, Subscribe,
-    Subscriber, Timestamp, format,
+    Bookmark, ClusterMap, DEFAULT_KEEP_MS, FeedPlace, Key, Layout, META, NodeId, PIN_MS, Ranges, Request, Response,
+    Subscribe, Subscriber, Timestamp, format,
 };
 use rand::Rng;
 use rand::seq::IteratorRandom;
@@ -47,6 +47,8 @@ enum Stage {
 pub(super) enum Task {
     Read,
     Keep,
+    /// Adds to the calls of `Read`, while some of those are slow.
+    ReadAhead,
 }
 
 #[derive(Default)]
@@ -54,8 +56,9 @@ struct Calls {
     app: usize,
     open: Vec<(Handle, FeedCall)>,
     sent_at: Micros,
-    unanswered: usize,
+    unanswered: Vec<FeedCall>,
     failed: bool,
+    ahead_at: Option<Micros>,
 }
 
 pub(super) struct Consumer {
@@ -182,7 +185,9 @@ impl World {
 
     pub(super) fn consume(&mut self, index: usize, task: Task) {
         let Consumer { idle_until, has_news, habits, .. } = &mut self.consumers[index];
-        if task == Task::Read && !*has_news && self.now < *idle_until {
+        if task == Task::ReadAhead {
+            return self.read_ahead(index);
+        } else if task == Task::Read && !*has_news && self.now < *idle_until {
             return self.queue.push(self.now + habits.pause, Event::Consume(index, task));
         } else if task == Task::Read {
             *idle_until = 0;
@@ -219,14 +224,43 @@ impl World {
             (Task::Keep, Stage::Following(following)) => {
                 Vec::from_iter(following.1.call(self.now).map(|it| (TO_META, it)))
             }
-            (Task::Keep, _) => Vec::new(),
+            (Task::Keep | Task::ReadAhead, _) => Vec::new(),
         };
         if calls.is_empty() {
             return self.queue.push(self.now + 100 * MS, Event::Consume(index, task));
         }
-        self.consumers[index].has_news &= task == Task::Keep;
-        self.consumers[index].calls[task as usize] =
-            Calls { app, sent_at: self.now, unanswered: calls.len(), ..Calls::default() };
+        self.consumers[index].calls[task as usize] = Calls { app, sent_at: self.now, ..Calls::default() };
+        self.call_for_consumer(index, task, layout, calls);
+    }
+
+    fn read_ahead(&mut self, index: usize) {
+        let app = self.consumers[index].calls[Task::Read as usize].app;
+        let is_running = self.is_alive(app) && !self.is_paused(app);
+        let Consumer { stage: Stage::Following(following), calls: [read, _], .. } = &mut self.consumers[index] else {
+            return;
+        };
+        if !is_running || read.ahead_at != Some(self.now) || read.unanswered.is_empty() || read.failed {
+            return;
+        }
+        let feed = &mut following.0;
+        feed.list_ahead();
+        let new = feed.calls(0).filter(|call| !read.unanswered.contains(call));
+        let (calls, layout) = (Vec::from_iter(new.filter_map(|call| Some((call, feed.request(call)?)))), feed.layout());
+        calls.iter().for_each(|_| self.findings.tally.count("feed: calls past a slow one"));
+        self.call_for_consumer(index, Task::Read, layout, calls);
+    }
+
+    fn call_for_consumer(&mut self, index: usize, task: Task, layout: Layout, calls: Vec<(FeedCall, Request)>) {
+        let Consumer { stage, has_news, calls: all, .. } = &mut self.consumers[index];
+        let Calls { app, unanswered, ahead_at, .. } = &mut all[task as usize];
+        *has_news &= task == Task::Keep;
+        unanswered.extend(calls.iter().map(|&(call, _)| call));
+        if let (Task::Read, Stage::Following(following)) = (task, stage)
+            && let Some(interval) = following.0.interval()
+        {
+            self.queue.push(*ahead_at.insert(self.now + interval), Event::Consume(index, Task::ReadAhead));
+        }
+        let app = *app;
         for (call, request) in calls {
             let handle = self.coordinate(app, |it, _| it.begin(Options::default())).expect("valid options");
             self.consumers[index].calls[task as usize].open.push((handle, call));
@@ -303,8 +337,8 @@ impl World {
             }
         }
         let calls = &mut consumer.calls[task as usize];
-        calls.unanswered -= 1;
-        if calls.unanswered == 0 {
+        calls.unanswered.retain(|&it| it != call);
+        if calls.unanswered.is_empty() {
             self.queue.push(self.now, Event::Consume(index, task));
         }
     }
@@ -348,7 +382,7 @@ impl World {
     pub(super) fn orphan_consumers(&mut self, app: usize) {
         for (index, consumer) in self.consumers.iter_mut().enumerate() {
             for (calls, task) in consumer.calls.iter_mut().zip([Task::Read, Task::Keep]) {
-                if calls.app == app && std::mem::take(&mut calls.unanswered) > 0 {
+                if calls.app == app && !std::mem::take(&mut calls.unanswered).is_empty() {
                     self.queue.push(self.now, Event::Consume(index, task));
                 }
             }
