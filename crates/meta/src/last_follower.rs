@@ -6,13 +6,14 @@
 //! cluster waits for one node. No clock may stand in for that node's word, but the meta group has next to nothing to copy.
 //!
 //! A shard's copy loads the survivors just when they are busiest. So it is made only if the shard's commits are slow, and once
-//! that has lasted for as long as the copy will take.
+//! that has lasted for as long as the copy will take. With a zone away dozens may qualify, so the cluster makes one copy at
+//! a time, for the slowest follower first.
 
 use super::planner::{MAX_ARRIVING, room_for};
 use super::split::pinned_groups;
 use super::usage::Usage;
 use leasehold_machine::timing::MS;
-use leasehold_proto::{ClusterMap, GroupId, Move, NodeId};
+use leasehold_proto::{ClusterMap, GroupId, META, Move, NodeId};
 use std::collections::BTreeMap;
 
 /// An election's backlog is worked off sooner.
@@ -21,6 +22,12 @@ const LASTING: u64 = 1_500 * MS;
 /// About what is copied in a microsecond.
 const COPIED_BYTES: u64 = 50;
 
+/// The least time between two shards' moves.
+const PACE: u64 = 3_000 * MS;
+
+/// The planner would undo a move as soon as the zone is back and catching up. So it lets the counts be uneven for this long.
+const RESPITE: u64 = 300_000 * MS;
+
 /// A follower that holds its group up, and the nodes that are much quicker than it.
 pub struct LastFollower {
     pub group: GroupId,
@@ -28,20 +35,31 @@ pub struct LastFollower {
     pub quicker: Vec<NodeId>,
 }
 
-/// The followers that could have been replaced at every look, each since that time.
 #[derive(Default)]
-pub struct Watch(BTreeMap<(GroupId, NodeId), u64>);
+pub struct Watch {
+    /// The followers that could have been replaced at every look, each since that time.
+    since: BTreeMap<(GroupId, NodeId), u64>,
+    next_copy_at: u64,
+    respite_until: u64,
+}
 
 impl Watch {
-    /// Returns the moves that it has begun.
+    pub fn has_lately_moved(&self, micros: u64) -> bool {
+        micros < self.respite_until
+    }
+
+    /// `last` has the slowest first. Returns the moves that it has begun.
     pub fn review(&mut self, micros: u64, map: &mut ClusterMap, usage: &Usage, last: &[LastFollower]) -> Vec<Move> {
-        let (watched, before) = (std::mem::take(&mut self.0), map.moves.len());
+        let (watched, before) = (std::mem::take(&mut self.since), map.moves.len());
         for last @ &LastFollower { group, id: from, .. } in last {
             let Some(to) = replacement(map, usage, last) else { continue };
             let since = watched.get(&(group, from)).copied().unwrap_or(micros);
-            if micros < since + LASTING + usage.weight(group).bytes / COPIED_BYTES {
-                self.0.insert((group, from), since);
+            let copying = usage.weight(group).bytes / COPIED_BYTES;
+            if micros < since + LASTING + copying || group != META && micros < self.next_copy_at {
+                self.since.insert((group, from), since);
             } else {
+                self.next_copy_at = if group == META { self.next_copy_at } else { micros + PACE.max(copying) };
+                self.respite_until = micros + RESPITE;
                 super::placement::replicas_mut(map, group).push(to);
                 map.moves.push(Move { group, from, to, epoch: map.epoch + 1 });
             }
@@ -76,7 +94,6 @@ fn replacement(map: &ClusterMap, usage: &Usage, last: &LastFollower) -> Option<N
 mod tests {
     use super::*;
     use crate::usage::{Report, Space, Weight};
-    use leasehold_proto::META;
 
     const GB: u64 = 1 << 30;
 
@@ -117,13 +134,15 @@ mod tests {
     }
 
     #[test]
-    fn a_node_gets_a_few_shards_at_a_time_and_large_ones_only_later() {
+    fn the_cluster_copies_one_shard_at_a_time_and_large_ones_only_later() {
         let all = &[0, 1, 2, 3, 4, 5];
-        assert_eq!(moved(all, &[true; 9], |_, _| {}), [2, 5, 2, 5]);
+        assert_eq!([2, 3, 5, 6, 9].map(|looks| moved(all, &vec![true; looks], |_, _| {}).len()), [0, 1, 1, 2, 3]);
+        assert_eq!(moved(all, &[true; 30], |_, _| {}), [2, 5, 2, 5], "a node expects no more than two");
+        assert_eq!(moved(&[0, 1, META], &[true; 3], |_, _| {}).len(), 2, "the oracle waits for no copy");
         let large = |_: &mut ClusterMap, usage: &mut Usage| {
             let shards = all.iter().map(|&shard| (shard, Weight { bytes: GB, ..Weight::default() })).collect();
             usage.hear(0, 7, Report { space: None, shards });
         };
-        assert_eq!([moved(all, &[true; 20], large), moved(all, &[true; 30], large)], [vec![], vec![2, 5]]);
+        assert_eq!([20, 40, 50].map(|looks| moved(all, &vec![true; looks], large)), [vec![], vec![2], vec![2, 5]]);
     }
 }

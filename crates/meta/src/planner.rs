@@ -27,6 +27,8 @@ pub struct Health {
     pub silent: Vec<NodeId>,
     /// Those of them that have been silent for so long that their replicas are rebuilt elsewhere.
     pub dead: Vec<NodeId>,
+    /// Replicas have lately left slow nodes, so none moves just to even the counts.
+    pub has_slow: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -139,6 +141,7 @@ impl Hosts {
             let load = match (group, from.is_reserved, host.is_reserved) {
                 // It stays, and the shards leave.
                 (META, true, _) => 0,
+                _ if health.has_slow && !repairing => 0,
                 (_, _, true) => usize::MAX,
                 _ => host.load + usize::from(host.id != from.id),
             };
@@ -319,7 +322,7 @@ mod tests {
         for (lost, expected) in [(1, "bcc"), (2, "acc"), (3, "abb")] {
             let mut map = cluster(&["a", "b", "c"].repeat(2), 12);
             lead_from(&mut map, "ab");
-            settle(&mut map, &Health { silent: vec![lost, lost + 3], dead: vec![lost, lost + 3] });
+            settle(&mut map, &Health { silent: vec![lost, lost + 3], dead: vec![lost, lost + 3], has_slow: false });
             assert_eq!(zones(&map), [expected]);
             settle(&mut map, &Health::default());
             assert_eq!(zones(&map), ["abc"]);
@@ -349,7 +352,7 @@ mod tests {
     #[test]
     fn a_lost_zone_is_rebuilt_only_as_far_as_the_other_disks_allow() {
         let mut map = cluster(&["a", "b", "c", "a", "b", "c"], 12);
-        settle_on_disks(&mut map, &Health { silent: vec![3, 6], dead: vec![3, 6] }, |_| 95);
+        settle_on_disks(&mut map, &Health { silent: vec![3, 6], dead: vec![3, 6], has_slow: false }, |_| 95);
         assert_eq!(held(&map, 3) + held(&map, 6), 4);
     }
 
@@ -379,8 +382,18 @@ mod tests {
         settle(&mut map, &Health::default());
         assert!(is_clear(&map) && map.meta == meta);
 
-        settle(&mut map, &Health { silent: vec![meta[0]], dead: vec![meta[0]] });
+        settle(&mut map, &Health { silent: vec![meta[0]], dead: vec![meta[0]], has_slow: false });
         assert!(is_clear(&map) && !map.meta.contains(&meta[0]));
+    }
+
+    #[test]
+    fn replicas_that_have_left_a_slow_node_do_not_return_at_once() {
+        let mut map = cluster(&["a", "b", "c"], 6);
+        add(&mut map, "a");
+        settle(&mut map, &Health { has_slow: true, ..Health::default() });
+        assert_eq!(held(&map, 4), 0);
+        settle(&mut map, &Health::default());
+        assert_eq!(held(&map, 4), 3);
     }
 
     #[test]
@@ -394,9 +407,9 @@ mod tests {
     #[test]
     fn a_dead_node_loses_its_replicas_and_a_silent_one_keeps_them() {
         let mut map = cluster(&[""; 4], 11);
-        settle(&mut map, &Health { silent: vec![2], dead: vec![] });
+        settle(&mut map, &Health { silent: vec![2], dead: vec![], has_slow: false });
         assert_eq!(held(&map, 2), 9);
-        settle(&mut map, &Health { silent: vec![2], dead: vec![2] });
+        settle(&mut map, &Health { silent: vec![2], dead: vec![2], has_slow: false });
         assert_eq!(held(&map, 2), 0);
     }
 
@@ -418,7 +431,7 @@ mod tests {
         add(&mut map, "");
         plan(&mut map, &Health::default());
         let late_report = map.moves[0];
-        let health = Health { silent: vec![4], dead: vec![4] };
+        let health = Health { silent: vec![4], dead: vec![4], has_slow: false };
         plan(&mut map, &health);
         moved(&mut map, late_report);
         settle(&mut map, &health);
@@ -430,7 +443,7 @@ mod tests {
         let mut map = cluster(&[""; 3], 4);
         add(&mut map, "");
         plan(&mut map, &Health::default());
-        let health = Health { silent: vec![4], dead: vec![] };
+        let health = Health { silent: vec![4], dead: vec![], has_slow: false };
         plan(&mut map, &health);
         assert!(!map.moves.is_empty() && map.moves.iter().all(|under_way| under_way.from != under_way.to));
         command(&mut map, Command::Drain { node: 4 }).unwrap();

@@ -150,6 +150,8 @@ impl Node {
     pub(super) fn take_census(&mut self) {
         let (now, leads) = (self.io.now, self.replicas.values().filter(|it| it.raft.is_leader()).count());
         self.io.health.vitals.set_leads(leads);
+        let is_catching_up = |raft: &super::raft::Consensus| raft.leader().is_some() && !raft.is_current(now);
+        self.io.health.is_catching_up = self.replicas.values().any(|it| is_catching_up(&it.raft));
         if leads > 0 && now >= self.greetings.next_census {
             self.greetings.next_census = now + CENSUS_INTERVAL;
             let mut census = std::mem::take(&mut self.io.health.census);

@@ -8,7 +8,12 @@ use leasehold_machine::timing::MS;
 use leasehold_meta::usage::{Report, Space, Weight};
 use leasehold_meta::{Health, LastFollower};
 use leasehold_proto::format::Since;
-use leasehold_proto::{META, Move, NodeId};
+use leasehold_proto::{GroupId, META, Move, NodeId};
+use std::cmp::Reverse;
+
+/// A large cluster's meta nodes have been sized for that work, and the others may be far smaller, or busy with shards. So the
+/// meta group leaves one only if its delay is this long, as when its host takes 60%.
+const STARVED: u64 = 60 * MS;
 
 impl Node {
     /// Called at every tick.
@@ -56,15 +61,54 @@ impl Node {
         let Some(meta) = self.replicas.get(&META).filter(|replica| replica.raft.is_leader()) else { return Vec::new() };
         let delay = |id| if id == *own { health.vitals.delay() } else { transport.delay_of(*now, id) };
         let is_there = |&id: &NodeId| id == *own || transport.has_worked(*now, id, now.saturating_sub(2 * GREETING));
-        let mut nodes = Vec::from_iter(map.nodes.iter().map(|node| node.id).filter(is_there));
-        nodes.retain(|&id| !map.is_reserved(id));
-        nodes.sort_by_cached_key(|&id| delay(id));
-        // One that is only less slow would be the next to be replaced.
-        let usual = nodes.get(nodes.len() / 2).map_or(Delay::MAX, |&id| delay(id));
-        let is_quicker = |id, slow| delay(id) <= usual.max(Delay::of(5 * MS)) && delay(slow).is_far_above(delay(id));
-        let quicker = |slow| nodes.iter().copied().filter(|&id| is_quicker(id, slow)).collect();
+        let nodes = Vec::from_iter(map.nodes.iter().map(|node| node.id).filter(is_there));
         let last =
             meta.raft.last_follower(*now).map(|id| (META, id)).into_iter().chain(self.greetings.usage.held_up(*now));
-        last.map(|(group, id)| LastFollower { group, id, quicker: quicker(id) }).collect()
+        with_replacements(last, nodes, delay, |id| map.is_reserved(id))
+    }
+}
+
+/// The slowest first, each with those of `nodes` that are clearly better.
+fn with_replacements(
+    last: impl Iterator<Item = (GroupId, NodeId)>,
+    mut nodes: Vec<NodeId>,
+    delay: impl Fn(NodeId) -> Delay,
+    is_reserved: impl Fn(NodeId) -> bool,
+) -> Vec<LastFollower> {
+    nodes.retain(|&id| !is_reserved(id));
+    nodes.sort_by_cached_key(|&id| delay(id));
+    // One that is only less slow would be the next to be replaced.
+    let usual = nodes.get(nodes.len() / 2).map_or(Delay::MAX, |&id| delay(id));
+    let is_quicker = |id, slow| delay(id) <= usual.max(Delay::of(5 * MS)) && delay(slow).is_far_above(delay(id));
+    let quicker = |slow| nodes.iter().copied().filter(|&id| is_quicker(id, slow)).collect();
+    let last = last.filter(|&(group, id)| group != META || !is_reserved(id) || delay(id) >= Delay::of(STARVED));
+    let mut last = Vec::from_iter(last.map(|(group, id)| LastFollower { group, id, quicker: quicker(id) }));
+    last.sort_by_key(|it| Reverse(delay(it.id)));
+    last
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn delay(id: NodeId) -> Delay {
+        Delay::of([0, 2, 8, 10, 20, 30, 200][id as usize] * MS)
+    }
+
+    #[test]
+    fn the_meta_group_leaves_a_reserved_node_only_if_it_is_starved_and_no_replica_goes_to_one() {
+        let offers = |id, reserved: &[NodeId]| {
+            let last =
+                with_replacements([(META, id)].into_iter(), vec![1, 2, 3, 4], delay, |it| reserved.contains(&it));
+            Vec::from_iter(last.into_iter().flat_map(|it| it.quicker))
+        };
+        assert_eq!([offers(5, &[]), offers(5, &[5]), offers(6, &[1, 6])], [vec![1], vec![], vec![2, 3]]);
+    }
+
+    #[test]
+    fn the_slowest_follower_comes_first_and_goes_only_to_a_node_that_is_far_quicker_and_no_slower_than_most() {
+        let last = with_replacements([(0, 3), (1, 5), (2, 6)].into_iter(), vec![5, 4, 3, 2, 1], delay, |_| false);
+        let last = Vec::from_iter(last.into_iter().map(|it| (it.id, it.quicker)));
+        assert_eq!(last, [(6, vec![1, 2, 3]), (5, vec![1]), (3, vec![])]);
     }
 }

@@ -7,7 +7,7 @@ use leasehold_sim::night::{self, Night};
 
 #[derive(Parser)]
 struct Args {
-    /// calm, slow, zone, both, hot, transfers, fleet, fleet-zone, wide, large, large-restart, large-zone, or a seed of the shape `straggling`
+    /// calm, slow, zone, both, hot, transfers, fleet, fleet-zone, wide, large, large-restart, large-zone, swamped, or a seed of the shape `straggling`
     #[arg(required = true)]
     scenes: Vec<String>,
     /// For the named scenes
@@ -19,7 +19,7 @@ struct Args {
     /// In place of the scene's
     #[arg(long)]
     shards: Option<u32>,
-    /// The percent that the usual host takes, in the last three named scenes
+    /// The percent that the usual host takes, in the scenes from `fleet` on
     #[arg(long, default_value_t = 18)]
     steal: u64,
     /// Print every message, fault and operation
@@ -50,6 +50,10 @@ fn main() -> Result<(), String> {
             ("large", _) => (Night::large_fleet(), args.seed),
             ("large-restart", _) => (Night::large_fleet().with_restart(), args.seed),
             ("large-zone", _) => (Night::large_fleet().with_zone_lost(4_000..14_000), args.seed),
+            ("swamped", _) => {
+                let night = Night { nodes: 24, shards: 48, rate: 96_000, scale: 160, secs: 22, ..Night::calm() };
+                (night.with_swamped_node(10).with_busy_hosts(args.seed, args.steal).with_zone_lost(6_000..16_000), args.seed)
+            }
             _ => return Err(format!("there is no scene {scene}")),
         };
         let night =

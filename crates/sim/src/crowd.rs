@@ -140,6 +140,13 @@ impl Crowd {
         self.world.inflict(&Fault::Crash { node: dead, power: true, damage: None });
     }
 
+    /// The host of the follower that [`Crowd::power_off_follower`] leaves takes most of its time, and starves its network too.
+    pub fn swamp_other_follower(&mut self) {
+        for sickness in [Sickness::FullHost(70), Sickness::Lagging] {
+            self.world.inflict(&Fault::Sick(self.world.map.replicas(0)[1], sickness));
+        }
+    }
+
     pub fn power_off_follower(&mut self) {
         self.world.inflict(&Fault::Crash { node: self.follower(), power: true, damage: None });
     }

@@ -240,6 +240,18 @@ fn a_shards_last_follower_is_replaced_if_it_cannot_carry_the_log() {
 }
 
 #[test]
+fn a_last_follower_whose_answers_come_in_bursts_costs_no_election_and_no_refusal() {
+    let mut crowd = Crowd::new(1, 100, AMPLE);
+    crowd.power_off_follower();
+    crowd.run(2_000, 1_000, 100);
+    crowd.swamp_other_follower();
+    let during = crowd.run(8_000, 1_000, 100);
+    println!("{during:?}");
+    assert_eq!((during.elections, during.refused, during.failed), (0, 0, 0), "{during:?}");
+    assert_eq!(crowd.violations(), []);
+}
+
+#[test]
 fn a_starved_last_follower_relays_nothing() {
     let mut crowd = Crowd::new(1, 200, AMPLE);
     crowd.power_off_follower();

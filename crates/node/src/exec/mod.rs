@@ -295,7 +295,7 @@ impl Executor {
         if raft.is_led(io) {
             self.forwarded.collect(io.now, raft.voted_at());
         }
-        self.leader.iter_mut().for_each(Leader::tick);
+        self.leader.iter_mut().filter(|_| !raft.awaits_last_follower(io)).for_each(Leader::tick);
         if let Err(error) = self.offer_child(io, raft, None) {
             self.fail(io, raft, error);
         }

@@ -27,10 +27,15 @@ pub(super) use vitals::{Delay, LONG_QUEUE, Steal, Vitals};
 use penalty::Penalties;
 use std::sync::{Arc, Mutex};
 
+/// The percent of its time that a reactor is taken to spend on catching up.
+const CATCHING_UP: u8 = 80;
+
 #[derive(Default)]
 pub(super) struct Health {
     pub vitals: Vitals,
     pub census: Census,
+    /// One of the reactor's replicas is seconds behind its leader. Until that ends, it has no time to spare.
+    pub is_catching_up: bool,
     penalties: Arc<Mutex<Penalties>>,
 }
 
@@ -42,7 +47,8 @@ impl Health {
 
     pub fn strain(&self, now: u64) -> Strain {
         let is_explained = self.penalties.lock().unwrap().is_explained(now);
-        Strain { is_changing: now < self.census.measured_at, is_explained, ..self.vitals.strain() }
+        let strain = Strain { is_changing: now < self.census.measured_at, is_explained, ..self.vitals.strain() };
+        if self.is_catching_up { Strain { loss: strain.loss.max(CATCHING_UP), ..strain } } else { strain }
     }
 
     pub fn penalty(&self, now: u64) -> Penalty {

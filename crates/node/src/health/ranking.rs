@@ -122,6 +122,7 @@ pub struct View {
     /// No majority answers its heartbeats. Small entries may still cross a link that loses large packets.
     pub is_unanswered: bool,
     pub is_moving: bool,
+    pub lacks_a_replica: bool,
     /// This is a good moment for a transfer that can wait.
     pub is_at_leisure: bool,
     /// A transfer now could make one late.
@@ -154,7 +155,11 @@ impl View {
             _ if self.waits_for_handoffs => false,
             Term::Zone => by.rank < self.rank && !by.penalty.is_suspect(),
             Term::Room | Term::Share if by.rank > self.rank => false,
-            Term::Room => self.load == Load::Part && has_more_room && self.strain.is_pressed_beside(by.strain),
+            Term::Room => {
+                self.load == Load::Part
+                    && has_more_room
+                    && self.strain.is_pressed_beside(by.strain, self.lacks_a_replica)
+            }
             Term::Queue => {
                 // A follower may look quick only because it lacks this group's load, and only a change of leader can tell.
                 let least = match self.load {
@@ -298,6 +303,15 @@ mod tests {
         };
         assert_eq!([(1, 0, 3), (4, 4, 3), (3, 5, 3), (2, 5, 3)].map(moves), [true, true, true, false]);
         assert!(moves((2, 5, 0)), "its calls do not wait, so it has room");
+    }
+
+    #[test]
+    fn a_group_that_lacks_a_replica_moves_only_for_a_longer_wait() {
+        let moves = |(wait_ms, lacks_a_replica)| {
+            let view = View { lacks_a_replica, ..leader_like(strained(9, 5, 0, wait_ms)) };
+            chosen(view, [1, 2].map(|id| strained(id, 1, 0, 1))).is_some()
+        };
+        assert_eq!([(8, false), (8, true), (20, true)].map(moves), [true, false, true]);
     }
 
     #[test]

@@ -33,7 +33,7 @@ impl Strain {
         Delay::of(STEEPNESS * self.wait.micros())
     }
 
-    pub(super) fn is_loaded(self) -> bool {
+    pub fn is_loaded(self) -> bool {
         self.wait >= Delay::of(MS)
     }
 
@@ -43,8 +43,10 @@ impl Strain {
     }
 
     /// Calls wait long enough to pay for a change of leader, and far longer than at the `other`.
-    pub(super) fn is_pressed_beside(self, other: Strain) -> bool {
-        self.wait.micros() >= (6 * MS).max(2 * other.wait.micros())
+    ///
+    /// A change costs more in a group that `lacks_a_replica`, and gains less, since commits go on waiting for the same two nodes.
+    pub(super) fn is_pressed_beside(self, other: Strain, lacks_a_replica: bool) -> bool {
+        self.wait.micros() >= (if lacks_a_replica { 15 * MS } else { 6 * MS }).max(2 * other.wait.micros())
     }
 
     /// For a group that is too little work to need room.

@@ -23,6 +23,9 @@ pub const MESSAGE_BYTES: usize = 128 << 10;
 /// The messages of old entries that a follower may have unacknowledged.
 const MESSAGES_IN_FLIGHT: usize = 16;
 
+/// What a follower gains counts so many times while calls wait. When a zone returns, every leader has old entries to send.
+const UNDER_LOAD: u64 = 4;
+
 /// Some of `range`, from its start, as the disk has it.
 fn read(io: &Io, group: GroupId, log: &Log, range: Range<u64>, bytes: usize) -> Result<Vec<Entry>, StoreError> {
     let entries = io.disk.entries(group, range.start, range.end, bytes)?;
@@ -123,7 +126,8 @@ impl Consensus {
         let (count, bytes) = (entries.len() as u64, entries.iter().map(log::size).sum::<usize>() as u64);
         let lacks = last + 1 - (from + count);
         let gained = catch_up.lacked.replace(lacks).map_or(count, |lacked| lacked.saturating_sub(lacks).min(count));
-        catch_up.send_at = if throttled { io.throttle.charge(io.now, bytes * gained / count) } else { io.now };
+        let weight = if io.health.strain(io.now).is_loaded() { UNDER_LOAD } else { 1 };
+        catch_up.send_at = if throttled { io.throttle.charge(io.now, weight * bytes * gained / count) } else { io.now };
         io.wake_at(catch_up.send_at, group);
         self.send_entries(to, entries);
         Ok(())

@@ -237,7 +237,7 @@ impl Consensus {
 
     pub(super) fn tick_leader(&mut self, io: &mut Io, heartbeat: bool) {
         if !io.health.vitals.is_waking(io.now)
-            && !self.has_majority(|follower| follower.is_live(io.now.saturating_sub(io.health.vitals.slack())))
+            && !self.has_majority(|follower| follower.is_live(io.now.saturating_sub(self.patience(io))))
         {
             return self.resign(io, "it hears no majority");
         }

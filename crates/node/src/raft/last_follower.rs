@@ -2,9 +2,17 @@
 //!
 //! Such a follower [answers before it applies](crate::answering), relays nothing if it is starved, and may then be replaced. A wrong
 //! guess costs only time.
+//!
+//! Its leader is patient with it. Nobody could succeed that leader, and an election needs the same follower for several round
+//! trips, while every coordinator asks it who leads. To its leases the wait is a stall, so none ends meanwhile.
 
 use super::Consensus;
+use crate::io::Io;
+use leasehold_machine::timing::{DOUBT, ELECTION_TIMEOUT, MS};
 use leasehold_proto::NodeId;
+
+/// How much longer than usual a last follower may be silent.
+const PATIENCE: u64 = 2_000 * MS;
 
 #[derive(Default)]
 pub(super) struct Need {
@@ -26,6 +34,23 @@ impl Need {
 impl Consensus {
     pub fn is_last_follower(&self) -> bool {
         self.need.is_last && self.need.term == self.term() && self.leader().is_some()
+    }
+
+    /// Whether one of a leader's two followers had been silent for an election timeout when the other last spoke.
+    fn has_one_left(&self, now: u64) -> bool {
+        let latest = self.voting_followers().map(|it| it.heard_at).max().unwrap_or(0);
+        let is_gone = |id| self.bonds.silence(now, id) >= ELECTION_TIMEOUT + now.saturating_sub(latest);
+        self.voting_followers().count() == 2 && self.voting_followers().any(|it| is_gone(it.id))
+    }
+
+    /// How much longer than usual a leader goes on without a majority's answers.
+    pub(super) fn patience(&self, io: &Io) -> u64 {
+        io.health.vitals.slack() + if self.has_one_left(io.now) { PATIENCE } else { 0 }
+    }
+
+    /// Heartbeats of leases may then lie with that follower.
+    pub fn awaits_last_follower(&self, io: &Io) -> bool {
+        self.has_one_left(io.now) && !self.has_majority(|it| io.now < it.heard_at + DOUBT + io.health.vitals.slack())
     }
 
     /// For a leader that hears only one of its followers.

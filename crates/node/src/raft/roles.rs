@@ -9,7 +9,7 @@ use crate::io::Io;
 use crate::record::Members;
 use crate::transport::message::Body;
 use leasehold_machine::position::LogEnd;
-use leasehold_machine::timing::{ELECTION_TIMEOUT, STALL};
+use leasehold_machine::timing::{ELECTION_TIMEOUT, FAILOVER, STALL};
 use leasehold_proto::{NodeId, Notice};
 use raft::eraftpb::{Message, MessageType};
 use raft::{CAMPAIGN_ELECTION, CAMPAIGN_PRE_ELECTION, StateRole};
@@ -112,6 +112,9 @@ impl Consensus {
         }
         if (term, leader) != (self.term(), self.raft.leader_id) {
             self.become_follower(io, term, leader);
+        } else if !in_doubt && self.election.silence(io.now) >= FAILOVER {
+            // It has waited for this replica, and may have missed the heartbeats that were forwarded meanwhile.
+            self.actions.push_back(Action::NewLeader);
         }
         if !in_doubt {
             self.election.reset(io.now, self.turn(io).timeout());

@@ -174,8 +174,9 @@ impl Consensus {
             is_stalled: self.is_stalled(io),
             is_congested: self.is_congested(io),
             is_unanswered: !io.health.vitals.is_waking(io.now)
-                && !self.has_majority(|it| io.now < it.acked_at + ELECTION_TIMEOUT + io.health.vitals.slack()),
+                && !self.has_majority(|it| io.now < it.acked_at + ELECTION_TIMEOUT + self.patience(io)),
             is_moving: self.is_due_to_change(io),
+            lacks_a_replica: self.last_follower(io.now).is_some(),
             // A new leader would have to send a snapshot from its beginning.
             is_at_leisure: io.now >= io.next_transfer_at
                 && self.transfer.is_settled(io.now)
@@ -231,7 +232,7 @@ impl Consensus {
                 penalty: follower.last_ack.penalty,
                 // The census may be a second old.
                 leads: io.health.census.leads(&io.map, id, self.group).max(told),
-                inherits: io.health.census.inherits(id, Some(self.group)),
+                inherits: io.health.census.may_inherit(id, self.group),
                 is_heir: self.transfer.announced(io.now).or(io.health.census.heir(self.group)) == Some(id),
                 rank: io.map.rank(id),
                 detour: (2 * io.transport.distances.of(id)).saturating_sub(nearest),

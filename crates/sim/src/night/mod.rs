@@ -103,6 +103,13 @@ impl Night {
         self
     }
 
+    /// Its host takes most of its time, and starves its network too.
+    pub fn with_swamped_node(mut self, node: NodeId) -> Night {
+        let sicknesses = [Sickness::FullHost(70), Sickness::Lagging];
+        self.mishaps.extend(sicknesses.map(|it| (0..self.secs * 1_000, Mishap::Sick(node, it))));
+        self
+    }
+
     /// Every node is on a [`BusyHost`].
     pub fn with_busy_hosts(mut self, seed: u64, usual: u64) -> Night {
         let sick = |node| Mishap::Sick(node, Sickness::Wandering(BusyHost { seed: 1_000 * seed + node, usual }));

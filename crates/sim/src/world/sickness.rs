@@ -31,6 +31,10 @@ fn starvation(node: NodeId) -> Micros {
 /// A stuttering node stands still for so much of each such period.
 const STUTTER: (Micros, Micros) = (200 * MS, 300 * MS);
 
+/// Each such period of a lagging node begins with the next of these stalls.
+const LAG_PERIOD: Micros = 600 * MS;
+const LAGS_MS: [Micros; 7] = [200, 450, 250, 150, 590, 350, 250];
+
 /// A connection delivers nothing behind a packet that is lost for good. After this long its sender replaces it.
 const JAM: Micros = SECOND;
 
@@ -55,6 +59,8 @@ pub enum Sickness {
     /// Likewise, but only while it leads a group, as a host does that enforces a quota.
     Capped(u64),
     Wandering(BusyHost),
+    /// What it sends waits out stalls that its process does not see, as on a host that starves the network too.
+    Lagging,
     /// It stands still for longer than an election timeout between any two rounds.
     Starved,
     /// It stands still for 0.2 s in each 0.3 s, out of step with its neighbours.
@@ -88,7 +94,7 @@ impl Sickness {
             SlowProcessor | SlowWhenBusy | Contended | NoisyHost | SlowDisk | SlowNetwork => Some(Trouble::Slow(node)),
             Rhythm { .. } | Speed(_) | SlowSync(_) => Some(Trouble::Slow(node)),
             Congested { .. } => Some(Trouble::Congested(node)),
-            FullHost(_) | Capped(_) | Wandering(_) | Starved | Stuttering | LosesPacketsOver(_) => None,
+            FullHost(_) | Capped(_) | Wandering(_) | Lagging | Starved | Stuttering | LosesPacketsOver(_) => None,
         }
     }
 }
@@ -143,6 +149,16 @@ impl Sick {
 
     pub fn busy_host(&self, node: NodeId) -> Option<BusyHost> {
         self.of(node).find_map(|it| if let Sickness::Wandering(host) = it { Some(host) } else { None })
+    }
+
+    fn lag(&self, from: Host, now: Micros) -> Micros {
+        match from {
+            Host::Node(node) if self.nodes.contains(&(node, Sickness::Lagging)) => {
+                let (period, into) = ((now + 170 * MS * node) / LAG_PERIOD, (now + 170 * MS * node) % LAG_PERIOD);
+                (LAGS_MS[period as usize % LAGS_MS.len()] * MS).saturating_sub(into)
+            }
+            _ => 0,
+        }
     }
 
     fn is_starved(&self, node: NodeId) -> bool {
@@ -262,6 +278,7 @@ impl World {
             | Sickness::SlowDisk
             | Sickness::NoisyHost
             | Sickness::Wandering(_)
+            | Sickness::Lagging
             | Sickness::FullHost(_) => {}
         }
     }
@@ -275,7 +292,7 @@ impl World {
             }
             _ => None,
         });
-        let Some((node, bytes, foreign, until)) = congestion else { return now };
+        let Some((node, bytes, foreign, until)) = congestion else { return now + self.sick.lag(packet.from, now) };
         let queue = self.sick.queues.entry(node).or_insert(Queue { since: now, busy_until: now, has_filled: false });
         let takes = packet.message.size().0.bytes as u64 * SECOND / bytes;
         queue.busy_until = (now.max(queue.busy_until) + takes).min(now + CONNECTION_QUEUE);
