@@ -243,10 +243,10 @@ fn a_shards_last_follower_is_replaced_if_it_cannot_carry_the_log() {
 fn a_last_follower_whose_answers_come_in_bursts_costs_no_election_and_no_refusal() {
     let mut crowd = Crowd::new(1, 100, AMPLE);
     crowd.power_off_follower();
-    crowd.run(2_000, 1_000, 100);
+    crowd.run(2_000, 1_000, 1_000);
     crowd.swamp_other_follower();
-    let during = crowd.run(8_000, 1_000, 100);
-    println!("{during:?}");
+    let during = crowd.run(4_000, 1_000, 1_000);
+    assert!(during.committed > 3_000, "calls are held back: {during:?}");
     assert_eq!((during.elections, during.refused, during.failed), (0, 0, 0), "{during:?}");
     assert_eq!(crowd.violations(), []);
 }

@@ -178,6 +178,10 @@ impl Steal {
         Delay::of(stretch(self.percent.into()))
     }
 
+    pub fn is_half(self) -> bool {
+        self.percent >= 50
+    }
+
     pub fn leads(self) -> usize {
         self.leads.into()
     }

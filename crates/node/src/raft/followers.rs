@@ -108,6 +108,13 @@ impl Consensus {
         own + self.voting_followers().filter(|follower| agree(follower)).count() >= self.members().majority()
     }
 
+    /// Whether the hosts of those that answer all take half of their time.
+    pub fn has_only_starved_followers(&self, now: u64) -> bool {
+        let is_starved = |it: &Follower| it.last_ack.steal.is_some_and(Steal::is_half);
+        self.voting_followers().any(is_starved)
+            && self.voting_followers().all(|it| is_starved(it) || !it.is_answering(now))
+    }
+
     /// Whether it leads, and may soon have to resign.
     pub fn is_in_doubt(&self, io: &Io) -> bool {
         self.is_leader()

@@ -36,27 +36,30 @@ impl Consensus {
         self.need.is_last && self.need.term == self.term() && self.leader().is_some()
     }
 
-    /// Whether one of a leader's two followers had been silent for an election timeout when the other last spoke.
-    fn has_one_left(&self, now: u64) -> bool {
-        let latest = self.voting_followers().map(|it| it.heard_at).max().unwrap_or(0);
-        let is_gone = |id| self.bonds.silence(now, id) >= ELECTION_TIMEOUT + now.saturating_sub(latest);
-        self.voting_followers().count() == 2 && self.voting_followers().any(|it| is_gone(it.id))
+    /// Of a leader's two followers, the one that has spoken an election timeout later than the other.
+    fn only_one_left(&self, now: u64) -> Option<NodeId> {
+        let mut followers = self.voting_followers();
+        let [Some(one), Some(other), None] = [(); 3].map(|()| followers.next()) else { return None };
+        let silence = now.saturating_sub(one.heard_at.max(other.heard_at));
+        let is_gone = |id| self.bonds.silence(now, id) >= silence + ELECTION_TIMEOUT;
+        is_gone(one.id).then_some(other.id).or(is_gone(other.id).then_some(one.id))
     }
 
     /// How much longer than usual a leader goes on without a majority's answers.
     pub(super) fn patience(&self, io: &Io) -> u64 {
-        io.health.vitals.slack() + if self.has_one_left(io.now) { PATIENCE } else { 0 }
+        io.health.vitals.slack() + if self.only_one_left(io.now).is_some() { PATIENCE } else { 0 }
     }
 
     /// Heartbeats of leases may then lie with that follower.
     pub fn awaits_last_follower(&self, io: &Io) -> bool {
-        self.has_one_left(io.now) && !self.has_majority(|it| io.now < it.heard_at + DOUBT + io.health.vitals.slack())
+        self.only_one_left(io.now).is_some()
+            && !self.has_majority(|it| io.now < it.heard_at + DOUBT + io.health.vitals.slack())
     }
 
-    /// For a leader that hears only one of its followers.
+    /// For a leader that hears only one of its followers, or is waiting for that one.
     pub fn last_follower(&self, now: u64) -> Option<NodeId> {
         let mut answering = self.voting_followers().filter(|it| it.is_answering(now));
         let only = answering.next().filter(|_| answering.next().is_none() && self.voting_followers().count() == 2);
-        only.map(|follower| follower.id)
+        only.map(|follower| follower.id).or_else(|| self.only_one_left(now))
     }
 }

@@ -34,6 +34,8 @@ const STUTTER: (Micros, Micros) = (200 * MS, 300 * MS);
 /// Each such period of a lagging node begins with the next of these stalls.
 const LAG_PERIOD: Micros = 600 * MS;
 const LAGS_MS: [Micros; 7] = [200, 450, 250, 150, 590, 350, 250];
+/// It adds this much besides.
+const LEAST_LAG: Micros = 80 * MS;
 
 /// A connection delivers nothing behind a packet that is lost for good. After this long its sender replaces it.
 const JAM: Micros = SECOND;
@@ -155,7 +157,7 @@ impl Sick {
         match from {
             Host::Node(node) if self.nodes.contains(&(node, Sickness::Lagging)) => {
                 let (period, into) = ((now + 170 * MS * node) / LAG_PERIOD, (now + 170 * MS * node) % LAG_PERIOD);
-                (LAGS_MS[period as usize % LAGS_MS.len()] * MS).saturating_sub(into)
+                LEAST_LAG + (LAGS_MS[period as usize % LAGS_MS.len()] * MS).saturating_sub(into)
             }
             _ => 0,
         }

@@ -172,6 +172,7 @@ impl FlowControl {
         }
         let is_bulky = io.reservations.is_in_use(io.now);
         let is_watchful = self.window.is_watchful() || is_bulky;
+        self.window.has_starved_followers = raft.has_only_starved_followers(io.now);
         self.window.adjust(io.now, self.coordinators());
         // Followers spare a link packets, but no bytes.
         let delay = io.admission.delay().max(if is_bulky { 0 } else { self.window.queue_delay() });

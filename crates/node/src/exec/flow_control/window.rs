@@ -8,7 +8,9 @@
 //! queue, and grows while it has none.
 //!
 //! A host that takes time from the leader or its only follower lengthens round trips too, however few calls come. So a window
-//! always has room for the load that the link carried without a queue, at the present round trip.
+//! always has room for the load that the link carried without a queue, at the present round trip. If all followers
+//! are starved, the quickest round trip is far from the usual one, and there may have been no moment without a queue. It then
+//! has room for the present load at the longest.
 
 use super::PERIOD;
 use leasehold_machine::timing::MS;
@@ -52,6 +54,7 @@ pub struct Window {
     lately: u64,
     /// What the lesser of those two has on its way, at the latest round trip.
     usual_load: u64,
+    pub has_starved_followers: bool,
 }
 
 fn lower(least: &mut Option<u64>, sample: u64) {
@@ -127,7 +130,11 @@ impl Window {
         // What the link has just carried in that time keeps it busy, with no longer a queue.
         let (carried, least) = (offered * FULL / PERIOD, LEAST_BYTES.max(coordinators as u64 * u64::from(CALL_BYTES)));
         // A call takes a round trip to the leader, and one to a follower.
-        self.usual_load = self.without_queue.0.min(self.lately) * (2 * took.min(LONGEST) + FULL) / PERIOD;
+        let (load, took) = match self.has_starved_followers {
+            true => (self.lately, LONGEST),
+            false => (self.without_queue.0.min(self.lately), took.min(LONGEST)),
+        };
+        self.usual_load = load * (2 * took + FULL) / PERIOD;
         self.total_bytes = match self.total_bytes {
             None if self.queue_delay() > FULL => Some(carried.max(least)),
             None => None,

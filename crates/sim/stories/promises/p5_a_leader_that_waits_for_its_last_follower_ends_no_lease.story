@@ -1,0 +1,24 @@
+# With seat3 away nobody could succeed seat1, so it stays in office. Ann's heartbeats lie with seat2 for longer than her lease.
+power off seat3
+advance 2s
+ann: begin lease:2000ms
+ann: lock seat/A1
+bob: lock seat/A1 wait:20s
+cut ann from seat1
+advance 1s
+count elections at seat
+cut seat2 from seat1
+advance 2100ms
+heal seat2
+advance 2s
+count elections at seat under 1
+locks
+---
+
+# A longer silence is an outage like any other.
+cut seat2 from seat1
+advance 4s
+heal seat2
+advance 2s
+locks
+---
