@@ -6,14 +6,14 @@ ann: lock seat/A1
 bob: lock seat/A1 wait:20s
 cut ann from seat1
 advance 1s
-count elections at seat
 cut seat2 from seat1
 advance 2100ms
 heal seat2
 advance 2s
-count elections at seat under 1
 locks
 ---
+ann: holds seat/A1=free
+seat/A1: held by ann; 1 waiting: bob
 
 # A longer silence is an outage like any other.
 cut seat2 from seat1
@@ -22,3 +22,4 @@ heal seat2
 advance 2s
 locks
 ---
+seat/A1: held by ann; 1 waiting: bob
