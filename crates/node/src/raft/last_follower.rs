@@ -46,8 +46,11 @@ impl Consensus {
     }
 
     /// How much longer than usual a leader goes on without a majority's answers.
+    ///
+    /// One that hears no node at all has been cut off. The third replica may be back, so it must let its coordinators go.
     pub(super) fn patience(&self, io: &Io) -> u64 {
-        io.health.vitals.slack() + if self.only_one_left(io.now).is_some() { PATIENCE } else { 0 }
+        let is_patient = io.now < io.transport.heard_at + DOUBT && self.only_one_left(io.now).is_some();
+        io.health.vitals.slack() + if is_patient { PATIENCE } else { 0 }
     }
 
     /// Heartbeats of leases may then lie with that follower.

@@ -7,7 +7,8 @@ bob: lock seat/A1 wait:20s
 cut ann from seat1
 advance 1s
 cut seat2 from seat1
-advance 2100ms
+# Others' calls keep seat1 talking to the oracle, so it knows that it is not cut off itself.
+21 times: cat: begin &; cat: get seat/B1 &; advance 100ms
 heal seat2
 advance 2s
 locks

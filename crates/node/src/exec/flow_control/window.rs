@@ -10,7 +10,7 @@
 //! A host that takes time from the leader or its only follower lengthens round trips too, however few calls come. So a window
 //! always has room for the load that the link carried without a queue, at the present round trip. If all followers
 //! are starved, the quickest round trip is far from the usual one, and there may have been no moment without a queue. It then
-//! has room for the present load at the longest.
+//! has room for the present load at the slowest of late.
 
 use super::PERIOD;
 use leasehold_machine::timing::MS;
@@ -43,6 +43,8 @@ pub struct Window {
     /// The same for this period's time on the link, and the longest with a follower that relays.
     quickest_on_link: Option<u64>,
     slowest_relay: u64,
+    /// Of any follower. It fades by half in five periods.
+    slowest: u64,
     span_ends_at: u64,
     /// How much longer than usual the last two periods' quickest took, the newer first.
     excess: [u64; 2],
@@ -75,6 +77,7 @@ impl Window {
     pub fn round_trip(&mut self, took: u64, waited: u64, relays: bool) {
         let on_link = took.saturating_sub(waited.min(MOST_WAITED));
         lower(&mut self.quickest, took);
+        self.slowest = self.slowest.max(took.min(LONGEST));
         lower(&mut self.quickest_on_link, on_link);
         self.slowest_relay = self.slowest_relay.max(if relays { on_link } else { 0 });
     }
@@ -131,10 +134,11 @@ impl Window {
         let (carried, least) = (offered * FULL / PERIOD, LEAST_BYTES.max(coordinators as u64 * u64::from(CALL_BYTES)));
         // A call takes a round trip to the leader, and one to a follower.
         let (load, took) = match self.has_starved_followers {
-            true => (self.lately, LONGEST),
-            false => (self.without_queue.0.min(self.lately), took.min(LONGEST)),
+            true => (self.lately, self.slowest),
+            false => (self.without_queue.0.min(self.lately), took),
         };
-        self.usual_load = load * (2 * took + FULL) / PERIOD;
+        self.usual_load = load * (2 * took.min(LONGEST) + FULL) / PERIOD;
+        self.slowest -= self.slowest / 8;
         self.total_bytes = match self.total_bytes {
             None if self.queue_delay() > FULL => Some(carried.max(least)),
             None => None,
