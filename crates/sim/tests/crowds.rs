@@ -189,19 +189,28 @@ fn a_busy_shard_refuses_nobody_until_its_leader_has_left_a_full_host() {
     }
 }
 
-/// This and the next are an open bug: journal/a-starved-last-follower.md.
-/// What is left of the follower cannot carry the log, and is not replaced soon enough.
-#[test]
-#[should_panic(expected = "the shard refuses")]
-fn a_busy_shard_refuses_nobody_although_its_only_follower_is_on_a_full_host() {
+fn refuses_nobody_although_the_host_of_its_only_follower_takes(percent: u64) {
     let mut crowd = Crowd::new(1, 20, Capacity { bytes: 20_000_000, ..AMPLE });
     crowd.power_off_follower();
     let usual = crowd.run(2_000, 1_000, 5_000);
     assert!(usual.committed > 1_500 && usual.refused == 0, "{usual:?}");
-    crowd.steal([0, 80, 0]);
+    crowd.steal([0, percent, 0]);
     let starved = crowd.run(10_000, 1_000, 5_000);
     assert_eq!(crowd.violations(), []);
     assert_eq!(starved.refused, 0, "the shard refuses: {starved:?}");
+}
+
+#[test]
+fn a_busy_shard_refuses_nobody_although_its_only_follower_is_on_a_full_host() {
+    refuses_nobody_although_the_host_of_its_only_follower_takes(80);
+}
+
+/// This and the next are an open bug: journal/a-starved-last-follower.md.
+/// What is left of the follower cannot carry the log, and is not replaced soon enough.
+#[test]
+#[should_panic(expected = "the shard refuses")]
+fn a_busy_shard_refuses_nobody_although_its_only_follower_carries_a_third_of_its_log() {
+    refuses_nobody_although_the_host_of_its_only_follower_takes(90);
 }
 
 #[test]

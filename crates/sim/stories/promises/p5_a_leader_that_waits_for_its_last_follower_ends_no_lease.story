@@ -14,6 +14,7 @@ advance 2s
 locks
 ---
 ann: holds seat/A1=free
+cat: reads seat/B1=free
 seat/A1: held by ann; 1 waiting: bob
 
 # A longer silence is an outage like any other.
