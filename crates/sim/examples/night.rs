@@ -52,7 +52,10 @@ fn main() -> Result<(), String> {
             ("large-zone", _) => (Night::large_fleet().with_zone_lost(4_000..14_000), args.seed),
             ("swamped", _) => {
                 let night = Night { nodes: 24, shards: 48, rate: 96_000, scale: 160, secs: 22, ..Night::calm() };
-                (night.with_swamped_node(10).with_busy_hosts(args.seed, args.steal).with_zone_lost(6_000..16_000), args.seed)
+                (
+                    night.with_swamped_node(10).with_busy_hosts(args.seed, args.steal).with_zone_lost(6_000..16_000),
+                    args.seed,
+                )
             }
             _ => return Err(format!("there is no scene {scene}")),
         };
