@@ -68,7 +68,7 @@ impl Bonds {
         self.all_heard_at = now.saturating_sub(u64::from(ticks) * TICK);
     }
 
-    fn silence(&self, now: u64, peer: NodeId) -> u64 {
+    pub fn silence(&self, now: u64, peer: NodeId) -> u64 {
         now.saturating_sub(self.heard_at.get(&peer).map_or(self.all_heard_at, |&at| at.max(self.all_heard_at)))
     }
 }
