@@ -83,6 +83,16 @@ pub fn uncache(file: &File) {
 #[cfg(not(target_os = "linux"))]
 pub fn uncache(_: &File) {}
 
+/// Starts reading these bytes into the page cache, and does not wait for them.
+#[cfg(target_os = "linux")]
+pub fn precache(file: &File, offset: u64, bytes: u64) {
+    // It is only advice, so failure is harmless.
+    let _ = rustix::fs::fadvise(file, offset, std::num::NonZero::new(bytes), rustix::fs::Advice::WillNeed);
+}
+
+#[cfg(not(target_os = "linux"))]
+pub fn precache(_: &File, _: u64, _: u64) {}
+
 /// For reads or writes past the page cache. A file system without those, which keeps its files in memory, gives ordinary ones.
 pub fn open_direct(path: &std::path::Path, options: &std::fs::OpenOptions) -> io::Result<File> {
     #[cfg(target_os = "linux")]

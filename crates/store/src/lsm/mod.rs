@@ -33,6 +33,7 @@ mod purge;
 mod quarantine;
 mod ranges;
 mod read_ahead;
+mod read_around;
 mod reshaping;
 mod run;
 mod salvage;

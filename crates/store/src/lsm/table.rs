@@ -5,6 +5,7 @@
 
 use super::hash_index::HashIndex;
 use super::part::Part;
+use super::read_around::Misses;
 use super::values::Pointer;
 use super::writer::Site;
 use crate::error::{At, Result, damaged, fatal_if_unreadable};
@@ -39,6 +40,7 @@ pub struct Caches {
     pub blocks: Arc<Cache>,
     pub files: Arc<DescriptorTable>,
     pub index: HashIndex,
+    pub misses: Misses,
     last_id: AtomicU64,
 }
 
@@ -48,6 +50,7 @@ impl Caches {
             blocks: Arc::new(Cache::with_capacity_bytes(memory_bytes as u64 / 4 * 3)),
             files: Arc::new(DescriptorTable::new((os::open_file_limit() / 4).clamp(16, 1 << 16))),
             index: HashIndex::new(memory_bytes / 4),
+            misses: Misses::new(memory_bytes),
             last_id: AtomicU64::new(0),
         }
     }

@@ -7,9 +7,11 @@
 //! a read that returns the value touches the file.
 
 use super::bad_sectors::{self, Read};
-use super::table::{Caches, Entry};
+use super::pacer::Pacer;
+use super::table::{Caches, Entry, PIECE_BYTES};
 use super::writer::Site;
 use crate::error::{At, Result, damaged, unknown};
+use crate::os;
 use bytes::Bytes;
 use hashbrown::HashMap;
 use leasehold_machine::rows::{HEADER_BYTES, StoreError};
@@ -22,12 +24,16 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 pub const SUM_BYTES: usize = 8;
 
 /// A reader that finds records one after another doubles its reads up to this size.
 const MAX_WINDOW_BYTES: usize = 32 << 10;
+
+/// A read that takes this long counts as a miss. If it was none, asking for its piece costs next to nothing.
+const SLOW_READ: Duration = Duration::from_micros(15);
 
 /// Once reads have met this many damaged values in one file, all the others are checked.
 const MUCH_DAMAGE: usize = 4;
@@ -69,6 +75,7 @@ pub struct ValueFile {
     pub number: u64,
     pub path: PathBuf,
     caches: Arc<Caches>,
+    pacer: Option<Arc<Pacer>>,
     id: GlobalTableId,
     /// The versions whose values could not be read.
     failed_keys: Mutex<BTreeSet<(Vec<u8>, Timestamp)>>,
@@ -79,7 +86,15 @@ impl ValueFile {
     pub fn new(site: &Site, number: u64) -> ValueFile {
         let (path, id) = (site.folder.join(format!("{number}.values")), (site.caches.new_id(), number).into());
         let (failed_keys, damaged_values) = Default::default();
-        ValueFile { number, path, caches: site.caches.clone(), id, failed_keys, damaged_values }
+        ValueFile {
+            number,
+            path,
+            caches: site.caches.clone(),
+            pacer: site.pacer.clone(),
+            id,
+            failed_keys,
+            damaged_values,
+        }
     }
 
     pub fn has_failed_keys(&self) -> bool {
@@ -102,8 +117,25 @@ impl ValueFile {
 
     fn read(&self, buffer: &mut [u8], offset: u64) -> Result<()> {
         let bytes = buffer.len();
-        let read = || self.descriptor()?.read_exact_at(buffer, offset).reading_rows(&self.path);
+        let read = || {
+            let (file, began) = (self.descriptor()?, Instant::now());
+            file.read_exact_at(buffer, offset).reading_rows(&self.path)?;
+            if began.elapsed() >= SLOW_READ {
+                self.read_around(&file, offset);
+            }
+            Ok(())
+        };
         bad_sectors::guard(&self.path, true, || Read::Bytes(offset, bytes), read)
+    }
+
+    /// Not while the WAL's syncs are slow, nor where the disk may labour over a bad sector.
+    fn read_around(&self, file: &File, offset: u64) {
+        if !self.has_damage()
+            && self.pacer.as_ref().is_none_or(|pacer| pacer.pause().is_zero())
+            && let Some(start) = self.caches.misses.note(self.id.tree_id(), offset)
+        {
+            os::precache(file, start, PIECE_BYTES);
+        }
     }
 
     fn descriptor(&self) -> Result<Arc<File>> {

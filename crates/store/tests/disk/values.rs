@@ -3,6 +3,7 @@
 use crate::harness::*;
 use crate::sales::*;
 use leasehold_machine::rows::{NEWEST, Put, Space};
+use leasehold_store::Options;
 use std::collections::BTreeMap;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -73,4 +74,34 @@ fn an_export_keeps_the_values_that_are_collected_meanwhile() {
     assert!(exported.iter().all(|put| sale(put.space.version(&put.value).0).contains(put)));
     assert_eq!(exported.iter().filter(|put| put.key.starts_with(b"order")).count(), 300);
     eventually("they have gone after it", || held.iter().any(|(path, _)| !path.exists()));
+}
+
+/// The folder is in `/var/tmp`, since `/tmp` may be in memory.
+#[cfg(target_os = "linux")]
+#[test]
+fn values_that_have_left_the_page_cache_come_back_after_few_misses() {
+    const ROWS: u64 = 8_000;
+    let root = tempfile::tempdir_in("/var/tmp").unwrap();
+    let options = Options { markers: root.path().into(), ..Options::default() };
+    let mut node = Node::try_open_with(root.path(), "data", options).unwrap();
+    let (mut store, _) = node.open_store().unwrap();
+    let put = |row: u64| Put { space: Space::Rows, key: row.to_string().into(), value: vec![0; 501].into() };
+    store.write(1, (0..ROWS).map(put).collect());
+    checkpoint(&mut *store, 1);
+    for (path, _) in files_of(root.path(), "values") {
+        rustix::fs::fadvise(std::fs::File::open(path).unwrap(), 0, None, rustix::fs::Advice::DontNeed).unwrap();
+    }
+
+    let bytes_read = || {
+        let counters = std::fs::read_to_string("/proc/thread-self/io").unwrap();
+        counters.lines().find_map(|line| line.strip_prefix("read_bytes: ")).unwrap().to_owned()
+    };
+    let misses = (0..ROWS).map(|turn| put(turn * 3_571 % ROWS)).filter(|put| {
+        let before = bytes_read();
+        assert_eq!(store.get(put.space, &put.key, NEWEST).unwrap().as_ref(), Some(&put.value));
+        bytes_read() != before
+    });
+    // They fill 1,000 pages.
+    let misses = misses.count();
+    assert!(misses < 150, "{misses} reads went to the disk");
 }
