@@ -26,6 +26,8 @@ pub fn plus(value: Option<Value>, delta: i64) -> Option<Value> {
 pub struct History {
     /// The longest round trip between two zones.
     pub distance: Micros,
+    /// How far each coordinator's clock goes in a second.
+    pub clock_speeds: Vec<Micros>,
     pub txns: Vec<TxnRecord>,
     /// The newest that any node has had, also while all that have it are down. It tells who had which key under any layout.
     pub map: ClusterMap,
@@ -142,6 +144,8 @@ pub struct TxnRecord {
     /// The keys that it was told it holds, and since when.
     pub locks: Vec<(Key, Micros)>,
     pub grants: Vec<Grant>,
+    /// When it was first told that each identity has a lease. A call that takes no key may begin one.
+    pub leased: Vec<(TxnId, Micros)>,
     /// Those that it has asked to unlock since.
     pub unlocked: Vec<Unlocked>,
     /// The keys that it was not given, and has not asked for again.

@@ -39,7 +39,12 @@ pub fn check(history: &History, timeline: &Timeline, findings: &mut Findings) {
             let groundless = match error {
                 // Whether it had to keep its lease is judged with the leases.
                 _ if *error == Error::given_back() => txn.resumed.is_none(),
-                Error::Unavailable(_) | Error::Unknown { .. } => undisturbed(),
+                Error::Unknown { .. } => undisturbed(),
+                Error::Unavailable(_) => {
+                    let call = txn.prompt_calls.iter().find(|(_, ended)| ended == when);
+                    let had_copies = |&(started, _): &_| lacking_a_copy(history, timeline, started, *when).is_empty();
+                    undisturbed() && call.is_none_or(had_copies)
+                }
                 Error::Damaged { shard, key } => {
                     let mut answers = history.last_copies.iter().filter(|(of, it, _)| of == shard && it == key);
                     undisturbed() && !answers.any(|(.., at)| (txn.began..=*when).contains(at))

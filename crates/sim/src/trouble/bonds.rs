@@ -48,13 +48,18 @@ impl Timeline {
     /// Whether the node's only peer that is well is bound to ignore it, and has had no chance to end that.
     pub(super) fn must_be_ignored(&self, group: GroupId, node: NodeId, at: Micros) -> bool {
         self.bonds.iter().filter(|bond| (bond.group, bond.ignored) == (group, node)).any(|bond| {
-            let since_closed = moments(bond.from, at.saturating_sub(ROUND_TRIP));
+            let since_closed = moments(bond.from, at.saturating_sub(self.to_cancel()));
             (bond.from..bond.until).contains(&at)
                 && self.has(Trouble::Node(bond.holder), at)
                 && !self.has(Trouble::Node(bond.giver), at)
                 && self.began(Trouble::Boot(bond.giver), bond.from, at).next().is_none()
                 && !since_closed.skip_while(|&at| !self.closes(bond, at)).any(|at| self.can_cancel(bond, at))
         })
+    }
+
+    /// Between distant zones the news of a return travels too, and the meta group's leader has to reach a follower.
+    fn to_cancel(&self) -> Micros {
+        ROUND_TRIP + 2 * self.distance
     }
 
     /// Whether the third is back, or the giver and the holder have been apart for a while.
@@ -67,11 +72,12 @@ impl Timeline {
     }
 
     fn can_cancel(&self, &Bond { giver, holder, from, .. }: &Bond, at: Micros) -> bool {
-        let is_well =
-            |node, at| [Trouble::Node(node), Trouble::Noise].iter().all(|&it| self.never(it, at, at + ROUND_TRIP));
+        let is_well = |node, at| {
+            [Trouble::Node(node), Trouble::Noise].iter().all(|&it| self.never(it, at, at + self.to_cancel()))
+        };
         let has_meta = |at: Micros| {
-            self.majority(META, at, at + ROUND_TRIP)
-                && self.failures(META, at.saturating_sub(ELECTION), at + ROUND_TRIP).next().is_none()
+            self.majority(META, at, at + self.to_cancel())
+                && self.failures(META, at.saturating_sub(ELECTION), at + self.to_cancel()).next().is_none()
         };
         // The proof covers only a boot of which the meta group cannot have heard.
         let is_known = |boot| moments(boot, at).any(|at| is_well(holder, at) && has_meta(at));

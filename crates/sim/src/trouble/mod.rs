@@ -84,9 +84,15 @@ pub struct Timeline {
     /// When each first had it.
     placed_at: FxHashMap<(GroupId, NodeId), Micros>,
     bonds: Vec<bonds::Bond>,
+    /// The round trip between the farthest zones.
+    distance: Micros,
 }
 
 impl Timeline {
+    pub fn new(distance: Micros) -> Timeline {
+        Timeline { distance, ..Timeline::default() }
+    }
+
     /// The same faults, with a node that has only this sickness counted as well.
     pub fn overlooking(&self, sickness: fn(NodeId) -> Trouble) -> Timeline {
         let mut strict = self.clone();

@@ -54,8 +54,9 @@ pub(super) struct Copies {
     is_given_up: bool,
     /// It has had no proof, and has not caught up.
     pub doubted: bool,
-    /// The folder is a copy of files, in a format that shows it, and the node has not caught up.
-    pub copied: bool,
+    /// The folder is a copy of these groups' files, in a format that shows it, and the node has not caught up. A replica that is
+    /// born there later is an original.
+    pub copied: BTreeSet<GroupId>,
 }
 
 impl World {
@@ -110,7 +111,8 @@ impl World {
             Damage::Undone => medium.folder = replaced,
         }
         if matches!(damage, Damage::Old | Damage::Moved) && copies_files {
-            copies.copied |= medium.folder.format >= 8;
+            let groups = medium.folder.stores.keys().map(|store| store.group).chain([META]);
+            copies.copied.extend(groups.filter(|_| medium.folder.format >= 8));
             match damage {
                 Damage::Old if now.is_multiple_of(4) => medium.folder.is_overwritten = true,
                 _ => medium.folder.inode = now,
@@ -216,7 +218,8 @@ impl World {
     /// are copies, and the third is not.
     pub fn may_need_operator(&self, group: GroupId) -> bool {
         let copies = || self.timeline.hosts(group).map(|node| &self.servers[node as usize - 1].copies);
+        let is_copy = |it: &Copies| it.copied.contains(&group);
         copies().any(|it| it.bad) && copies().filter(|it| it.doubted).count() >= 2
-            || copies().filter(|it| it.copied).count() >= 2 && !copies().all(|it| it.copied)
+            || copies().filter(|it| is_copy(it)).count() >= 2 && !copies().all(is_copy)
     }
 }

@@ -223,7 +223,7 @@ impl World {
                 ..History::default()
             },
             map: Arc::new(map),
-            timeline: Timeline::default(),
+            timeline: Timeline::new(setup.regions.farthest()),
             findings: Findings::default(),
             trace: trace.then(String::new),
             events: 0,

@@ -280,7 +280,11 @@ impl World {
                 !self.timeline.never(Trouble::Node(node), self.now.saturating_sub(SECOND), self.now)
             });
         let is_damaged = |&node: &NodeId| self.medium(node).damaged_ranges().any(|(of, it)| of == shard && covers(it));
-        if !away.is_empty() && answering.iter().all(is_damaged) {
+        // One that is just moving in has no rows yet.
+        let has_rows = |&&node: &&NodeId| {
+            self.status(node).is_none_or(|it| it.replicas.iter().any(|it| it.group == shard && it.applied > 0))
+        };
+        if !away.is_empty() && answering.iter().filter(has_rows).all(is_damaged) {
             self.history.last_copies.push((shard, key.clone(), self.now));
         }
     }
@@ -296,12 +300,13 @@ impl World {
         self.history.sole_sources.extend(sole);
     }
 
-    /// The nodes say that no log can bring this replica up to date. That counts only if the running ones' logs bear it out,
-    /// and only for the ranges that are damaged elsewhere now.
+    /// The nodes say that no log can bring this replica up to date. That counts only if the logs of those that can send it
+    /// entries bear it out, and only for the ranges that are damaged elsewhere now.
     fn witness_stranded(&mut self, id: NodeId, group: GroupId) {
         let replica = |node| self.status(node)?.replicas.into_iter().find(|it| it.group == group);
         let Some(own) = replica(id).filter(|own| own.applied > 0) else { return };
-        let others = Vec::from_iter(self.nodes().filter(|&node| node != id).filter_map(replica));
+        let can_send = |&node: &NodeId| node != id && !self.sick.loses_large_packets(node);
+        let others = Vec::from_iter(self.nodes().filter(can_send).filter_map(replica));
         let needed = others.iter().map(|it| it.first_index - 1).max().unwrap_or(0);
         if !others.iter().any(|it| it.first_index <= own.committed + 1 && it.committed >= needed) {
             for other in self.nodes().filter(|&node| node != id) {
@@ -455,7 +460,7 @@ impl World {
         if mending > 0 && self.now >= mending_since + NEWS && self.is_whole(node) {
             self.note(format_args!("n{node} # is whole"));
             let copies = &mut self.server(node).copies;
-            (copies.bad, copies.doubted, copies.copied) = (false, false, false);
+            (copies.bad, copies.doubted, copies.copied) = Default::default();
             for _ in 0..std::mem::take(&mut self.server(node).mending) {
                 self.timeline.end(Trouble::Node(node), self.now - NEWS + RECOVERY);
             }

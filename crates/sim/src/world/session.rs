@@ -4,7 +4,7 @@ use super::{Happening, World};
 use crate::claims::{Denial, Denied};
 use crate::history::{Asked, Grant, Listing, LockWait, Read, Refusal, Seen, Told, TxnRecord};
 use crate::time::{MS, Micros, NEVER};
-use leasehold_coordinator::{Answer, Error, Handle, Op, Options, Outcome, PAGE_BYTES, Status, Step};
+use leasehold_coordinator::{Answer, Error, Handle, Lease, Op, Options, Outcome, PAGE_BYTES, Status, Step};
 use leasehold_proto::{
     AbortReason, Expect, Key, Past, Request, Response, SnapshotCall, Timestamp, TxnId, Value, Verdict,
 };
@@ -233,8 +233,12 @@ impl World {
     /// The coordinator forgets the transaction, and tells nobody.
     pub fn abandon(&mut self, txn: TxnIndex) {
         let Session { app, handle, .. } = self.sessions[txn];
+        self.note(format_args!("c{app} t{txn} is abandoned"));
         self.note_identity(txn);
-        self.history.txns[txn].ended.get_or_insert(self.now);
+        let TxnRecord { ended, asked, .. } = &mut self.history.txns[txn];
+        ended.get_or_insert(self.now);
+        // A call that was cancelled in this very round has sent nothing yet, and now never will.
+        asked.iter_mut().filter(|it| it.given_up == self.now).for_each(|it| it.given_up = NEVER);
         self.coordinate(app, |coordinator, _| coordinator.abandon(handle));
     }
 
@@ -282,6 +286,9 @@ impl World {
         self.stops_waiting(txn);
         self.findings.tally.count(result.as_ref().map_or_else(Error::kind, |_| "ok"));
         let identity = status.identity.map(|it| it.id);
+        let leased = &mut self.history.txns[txn].leased;
+        let is_new = |id: &TxnId| status.lease == Lease::Held && leased.iter().all(|(known, _)| known != id);
+        leased.extend(identity.filter(is_new).map(|id| (id, self.now)));
         let denied = Denied::by(&op, &result, &self.history.txns[txn]).into_iter();
         self.history.claims.denials.extend(denied.map(|what| Denial {
             txn,
