@@ -21,7 +21,7 @@
 //! | `replace WHO` | Kills it. It restarts empty on a new machine, and can `move back` |
 //! | `reimage WHO` | Like `restore`, and its machine boots |
 //! | `cut WHO [from WHO..]`, `deafen ..`, `mute ..`, `heal WHO` | Both ways, inward, or outward |
-//! | `slow PART of WHO`, `lose large packets of WHO` | Until `heal`. `PART` is `processor`, `disk`, `network`, `link` for one whose queue grows to 0.6 s, `sending` for one of 50 kB/s, `leaders` for the processor while it leads, `cores` if its own load does that, or `host` for a noisy one |
+//! | `slow PART of WHO`, `lose large packets of WHO [over 1000]` | Until `heal`. `PART` is `processor`, `disk`, `network`, `link` for one whose queue grows to 0.6 s, `sending` for one of 50 kB/s, `leaders` for the processor while it leads, `cores` if its own load does that, or `host` for a noisy one |
 //! | `congest WHO to 4000 behind 100ms` | Until `heal`, it sends so many bytes a second, behind a queue of others' traffic |
 //! | `starve WHO` | Until `heal`, it runs only every 0.3 to 0.7 s |
 //! | `stutter WHO` | Until `heal`, it stands still for 0.2 s in each 0.3 s |
@@ -31,7 +31,7 @@
 //! | `hold ann's KIND to SHARD`, `copy ..`, `hold replies to ann` | `KIND` is a request's name, or `requests` |
 //! | `hold snapshots to NODE`, `copy ..`, `hold snapshots of SHARD`, `hold entries to NODE` | |
 //! | `hold messages of SHARD`, `hold replication of SHARD` | Those to other groups, or those between its replicas |
-//! | `hold receipts of WHO`, `copy ..`, `hold cancellations of WHO`, `hold map deltas to WHO` | |
+//! | `hold receipts of WHO`, `copy ..`, `hold cancellations of WHO`, `hold boots of NODE`, `hold map deltas to WHO` | The meta group logs no boot that is held, and no use of a receipt |
 //! | `stall fork of SHARD`, `finish fork of SHARD` | A planned child's stores never become durable, unless they are forked after the second |
 //! | `let through`, `deliver [first]`, `lose` | Each stops holding. The last two dispose of what was kept |
 //! | `locks`, `rows SHARD`, `status GROUP` | |
@@ -147,8 +147,9 @@ impl Story {
                 let sickness = Sickness::Congested { bytes, foreign, until: crate::time::NEVER };
                 self.strike(who, |host| Fault::Sick(node(host), sickness));
             }
-            ["lose", "large", "packets", "of", who] => {
-                self.strike(who, |host| Fault::Sick(node(host), Sickness::LosesPacketsOver(1_000)))
+            ["lose", "large", "packets", "of", who, ref limit @ ..] => {
+                let bytes = if let ["over", bytes] = limit { bytes.parse().expect("a number") } else { 1_000 };
+                self.strike(who, |host| Fault::Sick(node(host), Sickness::LosesPacketsOver(bytes)))
             }
             ["kill", who] => self.crash(who, false, None),
             ["power", "off", who] => self.crash(who, true, None),
@@ -207,6 +208,14 @@ impl Story {
                     }
                 });
                 self.world.catch(Filter { picks, copies: verb == "copy" });
+            }
+            ["hold", "boots", "of", who] => {
+                let giver = format!("giver: {},", self.node(who));
+                let picks = Box::new(move |packet: &Packet| {
+                    let text = format!("{:?}", packet.message);
+                    text.contains("wish: Use") && text.contains(&giver)
+                });
+                self.world.catch(Filter { picks, copies: false });
             }
             [verb @ ("hold" | "copy"), whose, kind, "to", shard] => self.catch(verb == "copy", whose, kind, shard),
             ["hold", what @ ("messages" | "replication" | "snapshots"), "of", shard] => {

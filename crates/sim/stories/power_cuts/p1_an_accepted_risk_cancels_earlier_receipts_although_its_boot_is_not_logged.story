@@ -1,10 +1,9 @@
-# seat2 rejoins by the operator's word, unheard by seat1. Before format 7 the meta group does not log that boot either.
-old builds
-upgrade seat account order meta
+# seat2 rejoins by the operator's word. Neither seat1 nor the meta group hears of that start.
 cut seat3
 advance 2s
 back up seat2
 power off seat2
+hold boots of seat2
 cut seat1
 heal seat3
 restart seat2
@@ -16,6 +15,7 @@ ann: commit
 advance 1s
 kill seat3
 reimage seat2
+lose
 heal seat1
 restart seat2
 advance 2s
