@@ -13,7 +13,7 @@ use leasehold_machine::timing::{ELECTION_TIMEOUT, HEARTBEAT, STAGGER};
 use leasehold_proto::NodeId;
 use rand::Rng;
 use rand::rngs::SmallRng;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Pre-votes are ignored for this long after a leader was heard. The asker may have missed its last heartbeat.
 const LOYALTY: u64 = ELECTION_TIMEOUT - 2 * STAGGER;
@@ -32,6 +32,9 @@ const MAX_LATE_DOUBLINGS: u32 = 4;
 
 /// A transferee begins with this many. It has no rival, and asking again would throw away the votes that are being synced.
 const INVITED_DOUBLINGS: u32 = 2;
+
+/// A replica gives way for this long to one that asks for pre-votes. One that still asks then does not hear the answers.
+const COURTESY: u64 = ELECTION_TIMEOUT;
 
 /// A request for a vote.
 #[derive(Clone, Copy)]
@@ -89,6 +92,8 @@ pub(super) struct Election {
     invited: bool,
     /// The last pre-vote that it ignored out of loyalty, and when. The asker may just have been first to see the leader go.
     ignored: Option<(u64, Ballot)>,
+    /// Since when it has given way to each that asks for pre-votes, while it has had this term and leader.
+    gives_way_since: BTreeMap<NodeId, u64>,
     /// Its leader has gone, and it waits only for its turn.
     in_line: bool,
     /// Terms that it has stood in since it last had a leader.
@@ -165,12 +170,16 @@ impl Election {
         } else if pre && log < voter.log && std::mem::take(&mut self.in_line) {
             // The one before it in line cannot win.
             self.campaign_at = now;
-        } else if pre && log >= voter.log && term > voter.term {
+        } else if pre && log >= voter.log && term > voter.term && self.gives_way(now, from) {
             // Two who grant each other's pre-votes would split the real ones.
             self.campaign_at = self.campaign_at.max(now + STAGGER + voter.distance);
             return log > voter.log || from < voter.id;
         }
         false
+    }
+
+    fn gives_way(&mut self, now: u64, to: NodeId) -> bool {
+        now < *self.gives_way_since.entry(to).or_insert(now) + COURTESY
     }
 
     /// An election has not had its chance while this replica's vote is on its way to the disk, unless it is known to be lost.
@@ -221,6 +230,7 @@ impl Election {
     pub fn observe(&mut self, term: u64, leader: NodeId) -> Option<(u64, NodeId)> {
         let old = Some(std::mem::replace(&mut self.known, (term, leader))).filter(|&old| old != (term, leader))?;
         (self.invited, self.in_line, self.votes) = (false, false, None);
+        self.gives_way_since.clear();
         if leader != 0 {
             self.seen = (self.seen.0 + u64::from(self.seen.1 != term), term);
             (self.attempts, self.late_votes) = (0, 0);
