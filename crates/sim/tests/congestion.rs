@@ -146,3 +146,31 @@ fn a_congested_leader_serves_or_is_replaced_on_time_once_a_follower_loses_large_
         assert!(commits(bytes, queue_ms, "lose large packets of seat2 &"), "the shard stands still");
     }
 }
+
+/// Her heartbeats are too large for the leader's links, and the buyers' commits are not. All three nodes have just failed as
+/// leaders, so the group is not transferred.
+#[test]
+fn a_lease_is_kept_through_a_follower_although_only_its_heartbeats_are_too_large_for_the_leaders_links() {
+    let outages = String::from_iter((1..=3).map(|node| format!("pause seat{node}\nadvance 1s\nresume seat{node}\n")));
+    let buyers = String::from_iter((0..30).map(|n| format!("buyer{n}: put seat/B{n} sold\nbuyer{n}: commit\n")));
+    let script = format!(
+        "own machines\n{outages}400 ann: lock seat/A# &\nann: begin lease:2s\nann: lock seat/C1\nadvance 1s\n\
+        cut ann from seat1\nadvance 1s\nlose large packets of seat1 over 400\n{buyers}advance 1s\n---\n"
+    );
+    let told = leasehold_sim::story::tell(&script, false).script;
+    assert!(told.contains("ann: holds seat/C1") && told.contains("buyer29: committed"), "{told}");
+    assert!(!told.contains("lease expired"), "she loses her locks");
+}
+
+/// An open bug: journal/bugs/seeds-that-fail.md. An election may take 0.7 s and three round trips.
+#[test]
+#[should_panic(expected = "the failover is late")]
+fn a_congested_leader_is_replaced_on_time_between_distant_zones() {
+    let is_on_time = |fault| {
+        let script =
+            format!("regions 70ms 70ms 70ms led:z0,z1\nadvance 3s\n{fault} &\nadvance 910ms\nleaders seat\n---\n");
+        leasehold_sim::story::tell(&script, false).script.contains("then seat")
+    };
+    assert!(is_on_time("cut seat1"));
+    assert!(is_on_time("congest seat1 to 4000 behind 0ms"), "the failover is late");
+}

@@ -7,10 +7,12 @@
 //!
 //! Heartbeats are small and have a connection of their own, so they cross a link that loses only large packets. When work
 //! is overdue they are therefore padded to a large packet's size, until one has got through. A link that is only slow
-//! passes that test. The other kind falls silent, as after a clean cut.
+//! passes that test. The other kind falls silent, as after a clean cut. The same test follows when work passes an overdue
+//! heartbeat, or a leader could stay in office by small answers, and expire the leases that its followers have renewed.
 //!
 //! Padding and relaying both add traffic, which a congested link cannot take. Its round trips grow before it loses
 //! anything, so it is given that much longer. Only a group's small heartbeats go round it sooner, since leases depend on them.
+//! A distance does not grow, and counts once.
 
 use crate::health::Delay;
 use leasehold_machine::timing::{ELECTION_TIMEOUT, HEARTBEAT, LINK_TIMEOUT, MS, TICK};
@@ -27,6 +29,9 @@ const MAX_ALLOWANCE: u64 = 1_000 * MS;
 
 /// The least time between two tests with padding, which a narrow link pays for.
 pub const TEST_INTERVAL: u64 = 500 * MS;
+
+/// A heartbeat that work has passed gets so much longer. A leader first tries to transfer its group, which padding would stop.
+const FOR_A_TRANSFER: u64 = ELECTION_TIMEOUT + LINK_TIMEOUT;
 
 /// A link that has become longer is known to be so after two such spans.
 const SPAN: u64 = 250 * MS;
@@ -220,7 +225,10 @@ impl Links {
         }
         if lane == Lane::Work {
             link.work_sent_at.get_or_insert(now);
-        } else if link.work_sent_at.is_some_and(|at| now >= link.next_test_at.max(at + LINK_TIMEOUT + link.allowance)) {
+        } else if link
+            .in_doubt_since()
+            .is_some_and(|at| now >= link.next_test_at.max(at + LINK_TIMEOUT + link.allowance))
+        {
             link.padded_since.get_or_insert(now);
         }
         // Work is padded too, or small entries could keep a leader in office. Now and then is enough to jam its connection.
@@ -232,7 +240,7 @@ impl Links {
     }
 
     /// A message has come directly.
-    pub fn received(&mut self, now: u64, from: NodeId, lane: Lane, stamps: Stamps, wants_echo: bool) {
+    pub fn received(&mut self, now: u64, from: NodeId, lane: Lane, stamps: Stamps, wants_echo: bool, distance: u64) {
         let (Stamps { sent, echoes, .. }, round_trip) = (stamps, self.round_trip(now, from, stamps));
         let [work, other] = [echoes.work, echoes.other].map(|echo| self.own(now, echo).unwrap_or(0));
         let link = self.links.entry(from).or_default();
@@ -251,7 +259,7 @@ impl Links {
         if wants_echo {
             link.owed_since.get_or_insert(now);
         }
-        link.echoed(now, work, other, round_trip.unwrap_or(0));
+        link.echoed(now, work, other, round_trip.unwrap_or(0).saturating_sub(distance), distance);
     }
 
     /// A message with these stamps left after the one that it echoes.
@@ -270,7 +278,14 @@ impl Link {
         self.asked_at.is_some_and(|at| now >= at + patience + self.allowance)
     }
 
-    fn echoed(&mut self, now: u64, work: u64, other: u64, round_trip: u64) {
+    /// From when a message may have been too large: work without an echo, or another that work has passed.
+    fn in_doubt_since(&self) -> Option<u64> {
+        let passed = self.unechoed_other.0.front().copied().filter(|&at| at < self.echoed.work);
+        self.work_sent_at.into_iter().chain(passed.map(|at| at + FOR_A_TRANSFER)).min()
+    }
+
+    /// `queued`: the round trip, without the distance.
+    fn echoed(&mut self, now: u64, work: u64, other: u64, queued: u64, distance: u64) {
         if work <= self.echoed.work && other <= self.echoed.other {
             return;
         }
@@ -278,7 +293,7 @@ impl Link {
             self.steady_from = now + STEADY;
         }
         let faded = self.allowance.saturating_sub(now - self.answered_at.unwrap_or(now));
-        self.allowance = faded.max((4 * round_trip).saturating_sub(LINK_TIMEOUT).min(MAX_ALLOWANCE));
+        self.allowance = faded.max(((4 * queued).saturating_sub(LINK_TIMEOUT) + distance).min(MAX_ALLOWANCE));
         (self.answered_at, self.asked_at) = (Some(now), None);
         if work > self.echoed.work {
             self.work_sent_at = None;
@@ -301,12 +316,12 @@ mod tests {
     use super::*;
 
     /// How long work goes unanswered before the link is down, and before it is padded, after a round trip of `took`.
-    fn patience_after(took: u64) -> [u64; 2] {
+    fn patience_after(took: u64, distance: u64) -> [u64; 2] {
         let (mut here, mut there, began) = (Links::new(1 << 40), Links::new(1 << 41), 1_000 * MS);
         here.sending(began, 2, Lane::Work, true);
-        there.received(began, 1, Lane::Work, here.stamps(began, 2), true);
+        there.received(began, 1, Lane::Work, here.stamps(began, 2), true, distance);
         let now = began + took;
-        here.received(now, 2, Lane::Work, there.stamps(began, 1), true);
+        here.received(now, 2, Lane::Work, there.stamps(began, 1), true, distance);
         here.sending(now, 2, Lane::Work, true);
         let down = (0..).find(|ms| here.is_down(now + ms * MS, 2));
         [down, (0..).find(|ms| here.sending(now + ms * MS, 2, Lane::Pulse, true))].map(Option::unwrap)
@@ -318,8 +333,8 @@ mod tests {
         let quickest = [1, 60, 60, 60, 60, 60, 60].into_iter().zip(10..).map(|(took, step)| {
             let began = step * 100 * MS;
             here.sending(began, 2, Lane::Pulse, true);
-            there.received(began, 1, Lane::Pulse, here.stamps(began, 2), true);
-            here.received(began + took * MS, 2, Lane::Pulse, there.stamps(began, 1), true);
+            there.received(began, 1, Lane::Pulse, here.stamps(began, 2), true, 0);
+            here.received(began + took * MS, 2, Lane::Pulse, there.stamps(began, 1), true, 0);
             here.quickest(2) / MS
         });
         assert_eq!(Vec::from_iter(quickest), [1, 1, 1, 1, 1, 60, 60]);
@@ -327,6 +342,14 @@ mod tests {
 
     #[test]
     fn a_congested_link_gets_more_time_before_anything_is_added_to_it() {
-        assert_eq!([1, 30, 200, 5_000].map(|ms| patience_after(ms * MS)), [[150; 2], [150; 2], [800; 2], [1_150; 2]]);
+        assert_eq!(
+            [1, 30, 200, 5_000].map(|ms| patience_after(ms * MS, 0)),
+            [[150; 2], [150; 2], [800; 2], [1_150; 2]]
+        );
+    }
+
+    #[test]
+    fn a_distance_counts_once_and_a_queue_on_a_long_link_as_on_any() {
+        assert_eq!([70, 100, 270].map(|ms| patience_after(ms * MS, 70 * MS)), [[220; 2], [220; 2], [870; 2]]);
     }
 }

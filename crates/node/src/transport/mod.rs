@@ -121,7 +121,8 @@ impl Transport {
         if let Some(took) = round_trip {
             vitals.round_trip(message.from, self.distances.round_trip(now, message.from, took));
         }
-        self.channel(message.reactor).receive(now, map, message)
+        let distance = self.distances.of(message.from);
+        self.channel(message.reactor).receive(now, map, message, distance)
     }
 
     /// On the reactor that takes its parts, whose answers then echo it and go back the same way. Returns the longest that
@@ -264,10 +265,10 @@ impl Channel {
         self.outbox.entry((to, lane, None)).or_default().push(part);
     }
 
-    fn receive(&mut self, now: u64, map: &ClusterMap, message: PeerMessage) -> Option<Delivery> {
+    fn receive(&mut self, now: u64, map: &ClusterMap, message: PeerMessage, distance: u64) -> Option<Delivery> {
         let PeerMessage { from, to, epoch, stamps, relay, mut parts, .. } = message;
         let lane = parts.first().map_or(Lane::Pulse, Part::lane);
-        self.links.received(now, from, lane, stamps, parts.iter().any(Part::wants_echo));
+        self.links.received(now, from, lane, stamps, parts.iter().any(Part::wants_echo), distance);
         let Some(relay_header) = relay else {
             parts.iter_mut().for_each(|part| self.take_piece(now, from, part));
             parts.retain(|part| epoch <= map.epoch || !super::split::outruns_map(part, map));
