@@ -17,8 +17,8 @@ nginx counts all that a stream ever sends. This was the hard one, since a transa
 | Transactions that outlive streams, with sequence numbers | Not built. An application that dies would keep its locks for a lease. |
 | A `Multiplex` goes on in a new stream before 1 MiB | Chosen. A transaction of any size then passes, which a plain `Transact` does not. |
 
-A move costs two round trips for each 900 KiB, and nothing for a checkout. A balancer may give the new stream to another gateway, so it is tried up to 32 times. With random choices that fails once in 10,000 moves among four gateways, and once in 70 among eight.
-The stream then goes on as it is, which only a proxy with the limit [minds](bugs/move-misses-its-gateway.md). The manual's configuration turns the limit off.
+A move costs two round trips for each 900 KiB, and nothing for a checkout. A balancer may give the new stream to another gateway, so it is tried 32 times for each other gateway that answers.
+If all miss, the stream goes on as it is, which only a proxy with the limit [minds](bugs/move-misses-its-gateway.md). The manual's configuration turns the limit off.
 
 What failed:
 

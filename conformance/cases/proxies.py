@@ -61,6 +61,22 @@ def a_large_transaction_arrives_whole(w: World, kind: str) -> None:
     assert app.run(lambda txn: txn.scan(prefix=w.key)) == rows
 
 
+@case(heavy=True)
+def a_large_transaction_finds_its_gateway_among_many(w: World) -> None:
+    """nginx dials for each stream, here through `way`. It misses as often as it may among a dozen gateways."""
+    w.needs("multiplex")
+    own, *others = *two_gateways(w), *two_gateways(w)
+    way = Proxy(own.address)
+    own.address, (address,) = way.address, way.targets
+    app = w.client(start_balancer(w, "nginx-with-its-size-limit", [own, own]), lease_ms=LONG_MS)
+    writer, neighbour = (holding.result() for holding in [later(hold, app, w.key + name) for name in "ab"])
+    way.targets, way.accepted = [other.address for other in others] * 14 + [address] * 20, 0
+    writer.put_all(rows := [(f"{w.key}c{number}", str(number) * 700_000) for number in range(2)])
+    assert writer.commit()
+    assert neighbour.commit()
+    assert w.db.run(lambda txn: txn.scan(prefix=w.key)) == [(w.key + "a", "ann"), (w.key + "b", "ann"), *rows]
+
+
 @case(slow=True)
 def a_large_commit_ends_no_lease_at_a_gateway_that_is_stopping(w: World) -> None:
     """That takes no new stream to go on in, and HAProxy is slow to say so."""

@@ -18,9 +18,12 @@ const MESSAGE_BYTES = 30 << 10;
 const FRAMING_BYTES = 20;
 const SEAL_BYTES = 256 << 10;
 const MOVE_BYTES = 900 << 10;
-/** A balancer may give a new stream to any gateway, even a dead one. So a try that is slow gets another beside it. */
+/** So many for each other gateway that has answered. */
 const MOVE_TRIES = 32;
+/** A balancer may give a new stream to any gateway, even a dead one. So a try that is slow gets another beside it. */
 const TRY_MS = 250;
+/** For all but the first `MOVE_TRIES`. A gateway that is stopping is never found, and writes wait meanwhile. */
+const SEARCH_MS = 4000;
 const NAME_HEADER = "leasehold-multiplex";
 
 type Call = ClientDuplexStream<pb.Fragments, pb.Responses>;
@@ -147,8 +150,11 @@ export class Multiplex {
     const [name, headers, tries] = [await this.#name, new Metadata(), new Map<Leg, Promise<void>>()];
     headers.set(NAME_HEADER, name ?? "");
     let found: { leg: Leg; name: string } | undefined;
-    for (let tried = 0; name && tried < MOVE_TRIES && !found && !this.#isOver; tried++) {
+    const [others, deadline] = [new Set<string>(), performance.now() + SEARCH_MS];
+    const most = (): number => MOVE_TRIES * Math.max(1, performance.now() < deadline ? others.size : 0);
+    for (let tried = 0; name && tried < most() && !found && !this.#isOver; tried++) {
       const leg = this.#openLeg(headers);
+      void leg.ended.then(({ code, details }) => code === status.NOT_FOUND && others.add(details));
       const judge = (next?: string): void => {
         tries.delete(leg);
         if (next && !found) found = { leg, name: next };

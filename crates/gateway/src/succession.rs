@@ -68,28 +68,32 @@ impl<R: Stream + Unpin> Stream for Body<R> {
 }
 
 /// For each `Multiplex` of the whole gateway: who opened it, and the streams that have asked to go on with it, by name.
-pub struct Successors<R>(Mutex<HashMap<String, Waiting<R>>>);
+pub struct Successors<R> {
+    waiting: Mutex<HashMap<String, Waiting<R>>>,
+    /// No other gateway's is the same, so a client can count the gateways that a balancer chooses from.
+    refusal: String,
+}
 
 type Waiting<R> = (Access, HashMap<String, Leg<R>>);
 
 impl<R> Default for Successors<R> {
     fn default() -> Self {
-        Successors(Mutex::default())
+        Successors { waiting: Mutex::default(), refusal: format!("gateway {} has no such Multiplex", new_name()) }
     }
 }
 
 impl<R> Successors<R> {
     pub fn enter(self: &Arc<Self>, access: &Access) -> Entry<R> {
         let name = new_name();
-        locked(&self.0).insert(name.clone(), (access.clone(), HashMap::new()));
+        locked(&self.waiting).insert(name.clone(), (access.clone(), HashMap::new()));
         Entry { all: self.clone(), name }
     }
 
     /// Gives the stream's own name.
     pub fn offer(&self, first: &str, access: &Access, leg: Leg<R>) -> Result<String, Status> {
-        let mut all = locked(&self.0);
+        let mut all = locked(&self.waiting);
         let found = all.get_mut(first).filter(|(opener, _)| opener == access);
-        let (_, waiting) = found.ok_or_else(|| Status::not_found("this gateway has no such Multiplex"))?;
+        let (_, waiting) = found.ok_or_else(|| Status::not_found(&self.refusal))?;
         let name = new_name();
         waiting.retain(|_, leg| !leg.end.is_closed());
         waiting.insert(name.clone(), leg);
@@ -109,12 +113,12 @@ pub struct Entry<R> {
 
 impl<R> Entry<R> {
     pub fn take_successor(&self, name: &str) -> Option<Leg<R>> {
-        locked(&self.all.0).get_mut(&self.name)?.1.remove(name)
+        locked(&self.all.waiting).get_mut(&self.name)?.1.remove(name)
     }
 }
 
 impl<R> Drop for Entry<R> {
     fn drop(&mut self) {
-        locked(&self.all.0).remove(&self.name);
+        locked(&self.all.waiting).remove(&self.name);
     }
 }
