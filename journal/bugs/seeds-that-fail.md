@@ -1,6 +1,6 @@
 # Seeds that fail
 
-**Found by** new seeds of the simulator. None shows a wrong answer or a lost commit. None is fixed, and none has an expected-to-fail test. [Earlier seeds](open-seeds.md) have a list of their own.
+**Found by** new seeds of `sick`, `stormy` and `regions`. None shows a wrong answer or a lost commit. [Earlier seeds](open-seeds.md) have a list of their own.
 
 A seed replays only at its commit:
 
@@ -8,34 +8,43 @@ A seed replays only at its commit:
 cargo run --profile sim -p leasehold-sim --example seeds -- --shape sick --from 1112 --trace
 ```
 
-## Sick and stormy
+Those from 40,000,000 on ran at 4b92809c, and the others at 7e761992, unless a row says otherwise.
 
-From 3,100,000 on, about 3,000 seeds of `sick` and 2,700 of `stormy` ran, and [three failed](../leaders-follow-capacity.md#seeds). So did two of the first 1,500 of `sick`.
+## Fixed
 
-| Seed | Commit | What shows | What is known |
-|---|---|---|---|
-| `sick` 3102438 | 7e761992 | A shard has no leader in time | It was handed back to a node whose link had begun to fill 0.6 s before, and that leader was replaced after 1.2 s. A node takes a second to notice its link |
-| `sick` 3102973 | 7e761992 | Calls wait 2.2 to 2.7 s | One node's link was congested, beside moves and damaged rows. Not traced |
-| `sick` 1112 | 7e761992 | The audit meets a damaged row | Both replicas that had applied entry 86 were damaged there, and the third was at entry 50. Why the simulated operator did not give the row up is not traced |
-| `sick` 1487 | 6369ecf0, 7e761992 | Reads get no answer | The only sound copy of their rows was behind a link of 4 kB/s. Why a scan gave up after 7.6 s of its 10 is not traced |
-| `stormy` 3100944 | 7e761992 | A holder that "kept reaching" its shard loses its lease | It had heard no node for 2.4 s of a 2 s lease, while the shard had no leader. The judge probably looks back too little. That is not confirmed, so a breach of P5 is not ruled out |
-
-## Regions
-
-[Five failed](../regions.md#seeds) of 710 from 1,000,000 at 97008067, and four of 3,000 from 2,000,000 at 7e761992. The zones are up to 70 ms apart.
-
-| Seeds | What shows | What is known |
+| Seed | What showed | Cause |
 |---|---|---|
-| 1000115, 1000377, 1000709, 2002892 | A congested leader is replaced late | Its follower first tries its own link |
-| 2002974 | A leader that loses large packets is replaced after 1.0 s | A long link is given four round trips before it is tested |
-| 1000404, 2000313, 2001974 | A `lock_first` takes 2.0 to 3.5 s, where the judge allows 2 | Its client is not with the leaders. It tries group after group, or first has to find a way round two nodes |
-| 1000451 | A new shard waits for an operator | All three of its folders were copied, one before its replica was born. The zones seem to have no part in that. Not traced further |
+| `sick` 40003680 | A live holder lost its lease | [Small answers hid lost heartbeats](work-hides-lost-heartbeats.md) |
+| `regions` 40018210 | A shard had no leader for 8 s | [A replica that heard nothing put elections off](deaf-replica-puts-elections-off.md) |
+| `regions` 2002974 | A leader that lost large packets was replaced after 1.0 s | A link got four times its round trip before it was tested, and as long again before it was down. The distance now counts once. At 70 ms and five timings, that failover went from 0.76-0.80 s to 0.70-0.74 |
 
-Two such failovers as a lease ends would not fit into P4's 2 s. No seed has had both. The next thing to try is to take the distance out of a link's allowance.
+## Open
 
-On real processes, leaders also [drift out of the first zone](../regions.md#what-i-got-wrong) when every node is starved, since a leader loses more time than an idle follower. In one run only 7 of 13 groups were back after 60 s.
+| Seeds | What shows | Cause |
+|---|---|---|
+| `regions` 2002892, and 1000115, 1000377 and 1000709 at 97008067 | A congested leader is replaced after 0.9 to 1.1 s | Its follower [first tries its own link](../../crates/node/src/raft/congestion.rs), which takes a round trip for each step. Without that, a group would go round links that are all as narrow |
+| `regions` 2000313, 2001974, 40009592, and 1000404 at 97008067 | A `lock_first` takes 2.0 to 3.5 s | Its groups overlap and span shards, so it needs up to ten calls in a row. Each takes 0.2 s through a follower in the third zone |
+| `regions` 40002349, 40007746 | A read or a lock takes 2.2 to 2.4 s | Its client is cut off from the nodes of two zones. It looks for a way to the oracle, and only then for one to the shard. Each search takes 0.7 to 1.2 s, since patience grows with the round trip |
+| `sick` 3102973 | Calls wait 2.2 to 2.7 s for a timestamp | The client's node for those was behind a queue of 2 s. Two others answered its search at once, but one of that node's answers from a second before came within the grace, and so the client stayed. Only an answer to the search itself should count there |
+| `sick` 3102438 | A shard has no leader in time | It was handed back to a node whose link had begun to fill 0.6 s before, and that leader was replaced after 1.2 s. A node takes a second to notice its link |
 
-## A planted bug that is not caught
+Two such failovers as a lease ends would not fit into P4's 2 s. No seed has had both.
 
-`receipt_outlives_an_accepted_risk` passes the story that `caught.txt` names for it, `p1_an_accepted_risk_cancels_earlier_receipts_before_finalize`.
-Format 7 also logs the boot, which [masked it once before](masked-planted-bugs.md). The story therefore runs before `finalize`, but format 7 has since become the oldest. That is the likely cause, and was not checked on an older commit.
+## The judge was wrong
+
+Each passes with its judge corrected and the same events.
+
+| Seed | What showed | What happened | The judge now |
+|---|---|---|---|
+| `stormy` 3100944 | A holder that "kept reaching" its shard lost its lease | It had heard no node for 2.4 s of a 2 s lease, so P6 demanded the expiry. An outage put that off by 3 s. Its only call had taken no key, and the judge counted a lease from the first key | Counts such a lease from when its holder was told of it |
+| `sick` 40019254 | Likewise | The leader died, and 0.4 s later the last replica paused for 1.5 s. The holder's clock ran at 77%, so it had no round trip for 2.1 s of a 2 s lease | Takes the interval between heartbeats on the holder's clock |
+| `stormy` 40018186 | A key that a cancelled call had asked for stayed locked | The simulated application crashed in the same microsecond, before anything was sent. The lease ended in time | Expects no release from a transaction that is abandoned in that round |
+| `regions` 40009512 | Two replicas had no leader for 7 s | The meta group was down, and the leader was cut off 0.15 s after the third replica had come back. That is [the exception](../../docs/promises.md#a-replica-that-returns) in the promises. The judge allowed 0.1 s for the news and a round trip | Adds the distance twice |
+| `sick` 1112 | The audit met a damaged row | Two replicas lost it, and the third was at entry 50 of 86. The only log that reached back so far was on a node that lost large packets. So the row was [lost](../../docs/damage.md), and the simulated operator did not believe it | Does not count the log of such a node |
+| `regions` 40002666 | Calls failed as `damaged` | The only sound copy was cut off. The judge took a replica that was just moving in for another | Counts only replicas that have rows |
+| `sick` 1487 | Reads failed after 7.6 s of their 10 | Their only sound copy was behind a link of 4 kB/s, which the judge accepted as the cause of a wait but not of a timeout. The client's clock ran at 137% | Accepts it for both |
+| `regions` 1000451 | A new shard waited for an operator | Two of its folders were copies. The third replica was born after its folder had been copied, and so was an original. The manual [says](../../docs/promises.md#old-disks) that such a shard waits | Knows which groups a copy had |
+
+## Planted bugs
+
+`receipt_outlives_an_accepted_risk` was [masked again](masked-planted-bugs.md) by the boot that the meta group logs. Its story ran before `finalize` to avoid that, but the older format now logs boots too. It now holds that message back.
