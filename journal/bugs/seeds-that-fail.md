@@ -39,7 +39,7 @@ Each passes with its judge corrected and the same events.
 | `stormy` 3100944 | A holder that "kept reaching" its shard lost its lease | It had heard no node for 2.4 s of a 2 s lease, so P6 demanded the expiry. An outage put that off by 3 s. Its only call had taken no key, and the judge counted a lease from the first key | Counts such a lease from when its holder was told of it |
 | `sick` 40019254 | Likewise | The leader died, and 0.4 s later the last replica paused for 1.5 s. The holder's clock ran at 77%, so it had no round trip for 2.1 s of a 2 s lease | Takes the interval between heartbeats on the holder's clock |
 | `stormy` 40018186 | A key that a cancelled call had asked for stayed locked | The simulated application crashed in the same microsecond, before anything was sent. The lease ended in time | Expects no release from a transaction that is abandoned in that round |
-| `regions` 40009512 | Two replicas had no leader for 7 s | The meta group was down, and the leader was cut off 0.15 s after the third replica had come back. That is [the exception](../../docs/promises.md#a-replica-that-returns) in the promises. The judge allowed 0.1 s for the news and a round trip | Adds the distance twice |
+| `regions` 40009512 | Two replicas had no leader for 7 s | The meta group was down, and the leader was cut off 0.15 s after the third replica had come back. That is [the exception](../../docs/promises.md#the-fault-model) in the promises. The judge allowed 0.1 s for the news and a round trip | Adds the distance twice |
 | `sick` 1112 | The audit met a damaged row | Two replicas lost it, and the third was at entry 50 of 86. The only log that reached back so far was on a node that lost large packets. So the row was [lost](../../docs/damage.md), and the simulated operator did not believe it | Does not count the log of such a node |
 | `regions` 40002666 | Calls failed as `damaged` | The only sound copy was cut off. The judge took a replica that was just moving in for another | Counts only replicas that have rows |
 | `sick` 1487 | Reads failed after 7.6 s of their 10 | Their only sound copy was behind a link of 4 kB/s, which the judge accepted as the cause of a wait but not of a timeout. The client's clock ran at 137% | Accepts it for both |
