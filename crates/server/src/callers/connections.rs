@@ -25,6 +25,8 @@ pub const CLOSE_BYTES: usize = 96 << 20;
 const HELLO_MICROS: u64 = 10_000_000;
 /// How long each class of connections may be served in one round.
 const ROUND_MICROS: u64 = 2_000;
+/// Peers get longer. None of their work can be refused, and every answer waits for some of it.
+const PEERS_ROUND_MICROS: u64 = 8_000;
 /// How long one connection may be served before the next in line.
 const TURN_MICROS: u64 = 500;
 const READ_BYTES: usize = 256 << 10;
@@ -136,7 +138,7 @@ impl Connections {
         if self.ready[class as usize].is_empty() {
             return;
         }
-        let deadline = Clock.now() + ROUND_MICROS;
+        let deadline = Clock.now() + if class == Class::Peer { PEERS_ROUND_MICROS } else { ROUND_MICROS };
         let next = if class == Class::Stranger { VecDeque::pop_back } else { VecDeque::pop_front };
         while let Some(id) = next(&mut self.ready[class as usize]) {
             if let Err(error) = self.turn(id, reader) {
