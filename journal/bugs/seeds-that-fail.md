@@ -16,6 +16,7 @@ Those from 40,000,000 on ran at 4b92809c, and the others at 7e761992, unless a r
 |---|---|---|
 | `sick` 40003680 | A live holder lost its lease | [Small answers hid lost heartbeats](work-hides-lost-heartbeats.md) |
 | `regions` 40018210 | A shard had no leader for 8 s | [A replica that heard nothing put elections off](deaf-replica-puts-elections-off.md) |
+| `sick` 3102973 | Calls waited 2.2 to 2.7 s for a timestamp | The client's node for those was behind a queue of 2 s. Two others answered its search at once, but each late answer of that node passed for a sign that it worked. Now only an answer to a call from after the check does. The test is `a_coordinator_leaves_a_node_whose_timestamps_keep_coming_late` |
 | `regions` 2002974 | A leader that lost large packets was replaced after 1.0 s | A link got four times its round trip before it was tested, and as long again before it was down. The distance now counts once. At 70 ms and five timings, that failover went from 0.76-0.80 s to 0.70-0.74 |
 
 ## Open
@@ -25,7 +26,6 @@ Those from 40,000,000 on ran at 4b92809c, and the others at 7e761992, unless a r
 | `regions` 2002892, and 1000115, 1000377 and 1000709 at 97008067 | A congested leader is replaced after 0.9 to 1.1 s | Its follower [first tries its own link](../../crates/node/src/raft/congestion.rs), which takes a round trip for each step. Without that, a group would go round links that are all as narrow |
 | `regions` 2000313, 2001974, 40009592, and 1000404 at 97008067 | A `lock_first` takes 2.0 to 3.5 s | Its groups overlap and span shards, so it needs up to ten calls in a row. Each takes 0.2 s through a follower in the third zone |
 | `regions` 40002349, 40007746 | A read or a lock takes 2.2 to 2.4 s | Its client is cut off from the nodes of two zones. It looks for a way to the oracle, and only then for one to the shard. Each search takes 0.7 to 1.2 s, since patience grows with the round trip |
-| `sick` 3102973 | Calls wait 2.2 to 2.7 s for a timestamp | The client's node for those was behind a queue of 2 s. Two others answered its search at once, but one of that node's answers from a second before came within the grace, and so the client stayed. Only an answer to the search itself should count there |
 | `sick` 3102438 | A shard has no leader in time | It was handed back to a node whose link had begun to fill 0.6 s before, and that leader was replaced after 1.2 s. A node takes a second to notice its link |
 
 Two such failovers as a lease ends would not fit into P4's 2 s. No seed has had both.

@@ -174,3 +174,36 @@ fn a_congested_leader_is_replaced_on_time_between_distant_zones() {
     assert!(is_on_time("cut seat1"));
     assert!(is_on_time("congest seat1 to 4000 behind 0ms"), "the failover is late");
 }
+
+/// `seat1` gives her timestamps, and her reads need nothing else of it. Its queue grows to 2.5 s, so it is never silent for long.
+#[test]
+fn a_coordinator_leaves_a_node_whose_timestamps_keep_coming_late() {
+    for gap_ms in [20, 30, 40, 50] {
+        let script = format!(
+            "own machines\nann: get account/A1 order/A1\nann: rollback\ncongest seat1 to 1000000 behind 2500ms\n\
+            150 times: 1 ann: get account/A1 order/A1 &; advance {gap_ms}ms\nadvance 3s\n---\n"
+        );
+        let told = leasehold_sim::story::tell(&script, false);
+        assert!(told.script.contains("[150 times]"), "{}", told.script);
+        assert!(told.violations.is_empty(), "{:?}", told.violations.first());
+    }
+}
+
+/// An open bug: journal/bugs/seeds-that-fail.md. She reaches only the third zone.
+#[test]
+#[should_panic(expected = "the call is slow")]
+fn a_lock_first_between_distant_zones_is_prompt_although_its_groups_overlap() {
+    let is_prompt = |pairs| {
+        let pair = |n| format!("seat/{n} order/{n} account/{n}=gold or order/{n} seat/{n}=gold account/{n}");
+        let script = format!(
+            "regions 70ms 70ms 70ms led:z0,z1 clients:z1\nadvance 3s\ncut ann from z0 z1\nann: get seat/A1 order/A1 account/A1\n\
+            advance 3s\nann: rollback\nwithin 2s ann: first of {}\n---\n",
+            Vec::from_iter((0..pairs).map(pair)).join(" or ")
+        );
+        let told = leasehold_sim::story::tell(&script, false).script;
+        assert!(told.contains("ann: finds no group free"), "{told}");
+        !told.contains("that took")
+    };
+    assert!(is_prompt(2));
+    assert!(is_prompt(12), "the call is slow");
+}

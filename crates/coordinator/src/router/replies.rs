@@ -73,7 +73,9 @@ impl Router {
             route.timed(now - call.sent_at);
         }
         let leader = route.leader;
-        if from == route.via && route.state != State::Lost && (reply.ways.is_some() || target == Target::AnyNode) {
+        // Any node gives timestamps, so one that is still answering calls from before its check is worth leaving.
+        let is_timely = target == Target::AnyNode && route.doubted.is_none_or(|since| call.sent_at >= since);
+        if from == route.via && route.state != State::Lost && (reply.ways.is_some() || is_timely) {
             self.way_works(target, from);
         }
         self.throttle.answered(now, &mut call, reply, leader);
