@@ -56,6 +56,21 @@ Its seeds taught two things that stay.
 - A node can start, heard only by the third, go back to its stop, and rejoin by the receipt. No commit is at stake, but the third cannot know that, and declares the disk old when the two meet.
   A folder that its node has left has [the same fate](old-disks.md#a-folder-that-was-left-behind), and the simulator keeps the same account for both.
 
+I also brought back the rule that a start by such a receipt [asks to be logged](bugs/receipt-on-a-copy.md). No story caught its planted bug, because the meta group logs every boot since format 7. So it went again.
+
+## Measured
+
+Three nodes and four shards on one busy host, with two writers, and one run of each. The figures are from the last start until a write and a scan had succeeded. No acknowledged write was lost in any run.
+
+| What happens | 0.4.1 | Receipts at every stop | Now, in a debug build |
+|---|---|---|---|
+| SIGTERM to C, A and B in turn, and A and C start | 0.2 s | Not in 15 s | 0.2 s |
+| C dies, A gets SIGTERM, B dies, and A and C start | 0.2 s | Not in 15 s | 0.2 s |
+| Before `finalize`, C dies, and A and B restart together | 0.2 s | Not in 15 s | 0.2 s |
+| C dies, and A gets SIGUSR1 and loses its marker | 1.2 s | 0.7 s | 0.6 s |
+| The same with SIGTERM, as process 1 | Not in 15 s | 1.2 s | 1.2 s |
+| The same with SIGTERM, outside a container | Not in 15 s | 1.2 s | Not in 15 s |
+
 ## What still waits
 
 - A node leaves receipts, and their holder dies or restarts while it is away. It then needs both peers.

@@ -267,8 +267,7 @@ impl Recovery {
     }
 
     pub fn wants_start_logged(&self) -> bool {
-        let has_last_receipt = self.reports.values().any(|it| it.receipt.is_some_and(|receipt| receipt.bond.is_none()));
-        self.floor.is_none() && self.logged_starts.is_none() && (has_last_receipt || self.shares_doubt())
+        self.floor.is_none() && self.logged_starts.is_none() && self.shares_doubt()
     }
 
     /// Whether the reports cover all that it can have acknowledged as a voter.

@@ -1,4 +1,4 @@
-# seat2 uses its receipt on a copy of its folder, and seat1 forgets that. Before format 7 the meta group logs no other boot.
+# seat2 uses its receipt on a copy of its folder, and seat1 forgets that. The meta group has logged that boot.
 old builds
 upgrade seat account order meta
 kill seat3
