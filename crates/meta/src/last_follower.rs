@@ -1,4 +1,4 @@
-//! Moves a replica off a starved node, while that is the only follower that its group has left.
+//! Moves a replica off a starved node, while that is the only follower that its group has left, or both are starved.
 //!
 //! Invariant: it begins only ordinary moves, and none that leaves a group's replicas in fewer zones.
 //!
@@ -25,7 +25,7 @@ const COPIED_BYTES: u64 = 50;
 /// The least time between two shards' moves.
 const PACE: u64 = 3_000 * MS;
 
-/// The planner would undo a move as soon as the zone is back and catching up. So it lets the counts be uneven for this long.
+/// The planner would undo a move as soon as the zone is back and catching up. So the slow node may have too few for this long.
 const RESPITE: u64 = 300_000 * MS;
 
 /// A follower that holds its group up, and the nodes that are much quicker than it.
@@ -40,12 +40,13 @@ pub struct Watch {
     /// The followers that could have been replaced at every look, each since that time.
     since: BTreeMap<(GroupId, NodeId), u64>,
     next_copy_at: u64,
-    respite_until: u64,
+    /// The nodes that replicas have left, and until when they get none back.
+    left: BTreeMap<NodeId, u64>,
 }
 
 impl Watch {
-    pub fn has_lately_moved(&self, micros: u64) -> bool {
-        micros < self.respite_until
+    pub fn lately_left(&self, micros: u64) -> Vec<NodeId> {
+        self.left.iter().filter(|&(_, &until)| micros < until).map(|(&id, _)| id).collect()
     }
 
     /// `last` has the slowest first. Returns the moves that it has begun.
@@ -59,7 +60,7 @@ impl Watch {
                 self.since.insert((group, from), since);
             } else {
                 self.next_copy_at = if group == META { self.next_copy_at } else { micros + PACE.max(copying) };
-                self.respite_until = micros + RESPITE;
+                self.left.insert(from, micros + RESPITE);
                 super::placement::replicas_mut(map, group).push(to);
                 map.moves.push(Move { group, from, to, epoch: map.epoch + 1 });
             }
@@ -121,6 +122,18 @@ mod tests {
     fn a_follower_is_replaced_once_and_only_if_it_stays_starved() {
         assert_eq!(moved(&[META], &[true, true, false, true, true], |_, _| {}), []);
         assert_eq!(moved(&[META], &[true; 9], |_, _| {}), [2]);
+    }
+
+    #[test]
+    fn a_node_that_a_replica_has_left_counts_as_slow_for_five_minutes() {
+        let nodes = (0..6).map(|at| (format!("n{at}:1"), String::new())).collect();
+        let (mut map, mut usage) = (ClusterMap::new(1, nodes, 1, 3, 0).unwrap(), Usage::default());
+        (1..=6).for_each(|id| has_spare(&mut usage, id, GB));
+        let (mut watch, id) = (Watch::default(), map.shards[0][1]);
+        for micros in [0, LASTING] {
+            watch.review(micros, &mut map, &usage, &[LastFollower { group: 0, id, quicker: (1..=6).collect() }]);
+        }
+        assert_eq!([300, 302].map(|second| watch.lately_left(second * 1_000 * MS)), [vec![id], vec![]]);
     }
 
     #[test]

@@ -254,7 +254,7 @@ impl Meta {
         if let moved @ [_, ..] = &std::mem::take(&mut leader.moved)[..] {
             leader.change_map(|map| moved.iter().for_each(|&done| placement::moved(map, done)));
         }
-        let health = &Health { has_slow: leader.last_follower.has_lately_moved(micros), ..health.clone() };
+        let health = &Health { slow: leader.last_follower.lately_left(micros), ..health.clone() };
         let (inputs, with) = ((leader.map.epoch, health.clone()), (usage.disks_known(), micros / REPLAN_MICROS));
         if leader.planned != inputs || leader.planned_with != with {
             let arrived = leader.arrived.clone();

@@ -27,8 +27,8 @@ pub struct Health {
     pub silent: Vec<NodeId>,
     /// Those of them that have been silent for so long that their replicas are rebuilt elsewhere.
     pub dead: Vec<NodeId>,
-    /// Replicas have lately left slow nodes, so none moves just to even the counts.
-    pub has_slow: bool,
+    /// Replicas have lately left them for being slow. They get only those that cannot wait.
+    pub slow: Vec<NodeId>,
 }
 
 #[derive(Clone, Copy)]
@@ -42,13 +42,14 @@ struct Host {
     arriving: usize,
     draining: bool,
     is_reserved: bool,
+    is_slow: bool,
     /// What is left once the replicas on their way have arrived.
     space: Space,
     /// Its disk is nearly full, and no replica is leaving it yet.
     needs_relief: bool,
 }
 
-/// Whether it is short of space or kept for the meta group, its load, its number and its zone.
+/// Whether it is short of space, slow or kept for the meta group, its load, its number and its zone.
 type Order = (bool, usize, NodeId, usize);
 
 /// A replica needs its size, and as much again for compaction.
@@ -78,7 +79,11 @@ impl Hosts {
             let space = usage.space(id).unwrap_or(Space { free: u64::MAX, spare: 0 });
             let needs_relief = usage.space(id).is_some_and(|space| space.spare == 0);
             let (rank, is_reserved) = (map.rank(id), map.is_reserved(id));
-            by_id.insert(id, Host { id, zone, rank, load: 0, arriving: 0, draining, is_reserved, space, needs_relief });
+            let (load, arriving, is_slow) = (0, 0, health.slow.contains(&id));
+            by_id.insert(
+                id,
+                Host { id, zone, rank, load, arriving, draining, is_reserved, is_slow, space, needs_relief },
+            );
         }
         for id in map.groups().flat_map(|group| staying_replicas(map, group)) {
             by_id.entry(id).and_modify(|host| host.load += 1);
@@ -141,15 +146,14 @@ impl Hosts {
             let load = match (group, from.is_reserved, host.is_reserved) {
                 // It stays, and the shards leave.
                 (META, true, _) => 0,
-                _ if health.has_slow && !repairing => 0,
                 (_, _, true) => usize::MAX,
                 _ => host.load + usize::from(host.id != from.id),
             };
             let clashes = clashes.count();
             (clashes, host.needs_relief && room > 0, zone_cost(clashes, host.rank), load)
         };
-        let fits =
-            |to: &&Host| !replicas.contains(&to.id) && room < if repairing { to.space.free } else { to.space.spare };
+        let has_room = |to: &Host| if repairing { room < to.space.free } else { room < to.space.spare && !to.is_slow };
+        let fits = |to: &&Host| !replicas.contains(&to.id) && has_room(to);
         let best = |from| self.shortlist.iter().filter(fits).min_by_key(|to| (room >= to.space.spare, rank(from, to)));
         let (from, to) = if repairing {
             let dead = hosts.iter().find(|host| health.dead.contains(&host.id));
@@ -165,7 +169,7 @@ impl Hosts {
 
 impl Host {
     fn order(&self, usual_room: u64) -> Order {
-        (self.space.spare <= usual_room || self.is_reserved, self.load, self.id, self.zone)
+        (self.space.spare <= usual_room || self.is_reserved || self.is_slow, self.load, self.id, self.zone)
     }
 
     fn expect(&mut self, room: u64) {
@@ -322,7 +326,7 @@ mod tests {
         for (lost, expected) in [(1, "bcc"), (2, "acc"), (3, "abb")] {
             let mut map = cluster(&["a", "b", "c"].repeat(2), 12);
             lead_from(&mut map, "ab");
-            settle(&mut map, &Health { silent: vec![lost, lost + 3], dead: vec![lost, lost + 3], has_slow: false });
+            settle(&mut map, &Health { silent: vec![lost, lost + 3], dead: vec![lost, lost + 3], slow: vec![] });
             assert_eq!(zones(&map), [expected]);
             settle(&mut map, &Health::default());
             assert_eq!(zones(&map), ["abc"]);
@@ -352,7 +356,7 @@ mod tests {
     #[test]
     fn a_lost_zone_is_rebuilt_only_as_far_as_the_other_disks_allow() {
         let mut map = cluster(&["a", "b", "c", "a", "b", "c"], 12);
-        settle_on_disks(&mut map, &Health { silent: vec![3, 6], dead: vec![3, 6], has_slow: false }, |_| 95);
+        settle_on_disks(&mut map, &Health { silent: vec![3, 6], dead: vec![3, 6], slow: vec![] }, |_| 95);
         assert_eq!(held(&map, 3) + held(&map, 6), 4);
     }
 
@@ -382,16 +386,16 @@ mod tests {
         settle(&mut map, &Health::default());
         assert!(is_clear(&map) && map.meta == meta);
 
-        settle(&mut map, &Health { silent: vec![meta[0]], dead: vec![meta[0]], has_slow: false });
+        settle(&mut map, &Health { silent: vec![meta[0]], dead: vec![meta[0]], slow: vec![] });
         assert!(is_clear(&map) && !map.meta.contains(&meta[0]));
     }
 
     #[test]
     fn replicas_that_have_left_a_slow_node_do_not_return_at_once() {
         let mut map = cluster(&["a", "b", "c"], 6);
-        add(&mut map, "a");
-        settle(&mut map, &Health { has_slow: true, ..Health::default() });
-        assert_eq!(held(&map, 4), 0);
+        ["a", "b"].into_iter().for_each(|zone| add(&mut map, zone));
+        settle(&mut map, &Health { slow: vec![4], ..Health::default() });
+        assert_eq!([4, 5].map(|id| held(&map, id)), [0, 3]);
         settle(&mut map, &Health::default());
         assert_eq!(held(&map, 4), 3);
     }
@@ -407,9 +411,9 @@ mod tests {
     #[test]
     fn a_dead_node_loses_its_replicas_and_a_silent_one_keeps_them() {
         let mut map = cluster(&[""; 4], 11);
-        settle(&mut map, &Health { silent: vec![2], dead: vec![], has_slow: false });
+        settle(&mut map, &Health { silent: vec![2], dead: vec![], slow: vec![] });
         assert_eq!(held(&map, 2), 9);
-        settle(&mut map, &Health { silent: vec![2], dead: vec![2], has_slow: false });
+        settle(&mut map, &Health { silent: vec![2], dead: vec![2], slow: vec![] });
         assert_eq!(held(&map, 2), 0);
     }
 
@@ -431,7 +435,7 @@ mod tests {
         add(&mut map, "");
         plan(&mut map, &Health::default());
         let late_report = map.moves[0];
-        let health = Health { silent: vec![4], dead: vec![4], has_slow: false };
+        let health = Health { silent: vec![4], dead: vec![4], slow: vec![] };
         plan(&mut map, &health);
         moved(&mut map, late_report);
         settle(&mut map, &health);
@@ -443,7 +447,7 @@ mod tests {
         let mut map = cluster(&[""; 3], 4);
         add(&mut map, "");
         plan(&mut map, &Health::default());
-        let health = Health { silent: vec![4], dead: vec![], has_slow: false };
+        let health = Health { silent: vec![4], dead: vec![], slow: vec![] };
         plan(&mut map, &health);
         assert!(!map.moves.is_empty() && map.moves.iter().all(|under_way| under_way.from != under_way.to));
         command(&mut map, Command::Drain { node: 4 }).unwrap();

@@ -30,7 +30,7 @@ pub struct Weight {
     pub bytes: u64,
     /// Only a meta leader of format 7 plans by it.
     pub calls_per_sec: u32,
-    /// Its commits are slow, and this is the only follower that answers.
+    /// Its commits are slow, and this is the only follower that answers. Or it is busy, and both followers are starved.
     pub held_up_by: Since<8, Option<NodeId>>,
 }
 

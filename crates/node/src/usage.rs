@@ -15,6 +15,9 @@ use std::cmp::Reverse;
 /// meta group leaves one only if its delay is this long, as when its host takes 60%.
 const STARVED: u64 = 60 * MS;
 
+/// A shard with so many calls a second gains enough from a follower that is not starved to pay for a copy.
+const BUSY: u32 = 100;
+
 impl Node {
     /// Called at every tick.
     pub(super) fn look_at_disk(&mut self) {
@@ -29,10 +32,12 @@ impl Node {
         let now = self.io.now;
         let serving = self.replicas.iter_mut().filter(|(_, replica)| replica.exec.is_serving());
         let shards = Vec::from_iter(serving.filter_map(|(&shard, replica)| {
-            let is_slow = replica.exec.has_slow_commits(now) && self.io.map.has(8);
-            let held_up_by = Since(replica.raft.last_follower(now).filter(|_| is_slow));
+            let is_slow = replica.exec.has_slow_commits(now);
             let state = replica.exec.state()?;
             let calls_per_sec = state.machine.shard()?.load()?.calls_per_sec as u32;
+            let last = replica.raft.last_follower(now).filter(|_| is_slow);
+            let starved = replica.raft.one_of_two_starved(now).filter(|_| calls_per_sec >= BUSY);
+            let held_up_by = Since(last.or(starved).filter(|_| self.io.map.has(8)));
             Some((shard, Weight { bytes: state.store.scrub().total_bytes, calls_per_sec, held_up_by }))
         }));
         let io = &mut self.io;
@@ -49,7 +54,8 @@ impl Node {
         let last = self.last_followers();
         let Some(meta) = self.replicas.get_mut(&META).and_then(|replica| replica.exec.serving_meta()) else { return };
         for Move { group, from, to, .. } in meta.review_last_followers(self.io.now, &self.greetings.usage, &last) {
-            self.io.tell(group, format!("its last follower is slow, so that replica moves from node {from} to {to}"));
+            self.io
+                .tell(group, format!("it waits for a slow follower, so that replica moves from node {from} to {to}"));
         }
         meta.plan(self.io.now, health, &self.greetings.usage);
         self.woken.push(META);

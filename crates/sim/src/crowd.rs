@@ -35,6 +35,7 @@ pub struct Figures {
 pub struct Crowd {
     world: World,
     leader: NodeId,
+    first: Vec<NodeId>,
     /// With when each began.
     open: FxHashMap<TxnIndex, (Key, Value, Micros)>,
     figures: Figures,
@@ -55,6 +56,7 @@ impl Crowd {
         (0..coordinators).for_each(|_| _ = world.add_app(SECOND, true));
         let leader = world.leader(0).expect("it has had time");
         let mut crowd = Crowd {
+            first: world.map.replicas(0).to_vec(),
             world,
             leader,
             open: FxHashMap::default(),
@@ -165,6 +167,11 @@ impl Crowd {
         let (born, leader) = (self.world.newest_map().layout, self.world.leader(META).expect("nothing has failed"));
         self.world.ask(leader, 0, META, Request::Command(Command::Split(Cut::To(born + 1)).into()));
         born
+    }
+
+    /// How many of the shard's replicas are on other nodes than at first.
+    pub fn moved(&self) -> usize {
+        self.world.newest_map().replicas(0).iter().filter(|id| !self.first.contains(id)).count()
     }
 
     pub fn is_idle(&self) -> bool {

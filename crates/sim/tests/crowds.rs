@@ -261,6 +261,21 @@ fn a_last_follower_whose_answers_come_in_bursts_costs_no_election_and_no_refusal
 }
 
 #[test]
+fn a_busy_shard_replaces_one_of_two_starved_followers_and_none_of_one() {
+    let [(usual, _), (beside_one, moves_for_one), (beside_two, moves_for_two)] = [[0, 0, 0], [0, 90, 0], [0, 90, 90]]
+        .map(|steal| {
+            let mut crowd = Crowd::new(1, 10, AMPLE);
+            crowd.steal(steal);
+            crowd.run(8_000, 200, 100);
+            let (after, moved) = (crowd.run(1_000, 200, 100), crowd.moved());
+            assert_eq!(crowd.violations(), []);
+            (after.slowest_ms, moved)
+        });
+    assert_eq!((moves_for_one, moves_for_two), (0, 1));
+    assert!(beside_one.max(beside_two) < 2 * usual, "{usual}, {beside_one} and {beside_two} ms");
+}
+
+#[test]
 fn a_starved_last_follower_relays_nothing() {
     let mut crowd = Crowd::new(1, 200, AMPLE);
     crowd.power_off_follower();

@@ -68,6 +68,10 @@ impl Bonds {
         self.all_heard_at = now.saturating_sub(u64::from(ticks) * TICK);
     }
 
+    pub fn ignores(&self, peer: NodeId) -> bool {
+        self.current.is_some_and(|bond| bond.ignored == Some(peer))
+    }
+
     pub fn silence(&self, now: u64, peer: NodeId) -> u64 {
         now.saturating_sub(self.heard_at.get(&peer).map_or(self.all_heard_at, |&at| at.max(self.all_heard_at)))
     }
@@ -77,7 +81,7 @@ impl Consensus {
     /// Notes that the peer has spoken.
     pub(super) fn is_bound_to_ignore(&mut self, io: &mut Io, peer: NodeId) -> bool {
         self.bonds.heard_at.insert(peer, io.now);
-        let is_ignored = self.bonds.current.is_some_and(|bond| bond.ignored == Some(peer));
+        let is_ignored = self.bonds.ignores(peer);
         if is_ignored {
             self.close_bond(io);
         }

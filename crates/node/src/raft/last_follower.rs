@@ -7,6 +7,8 @@
 //! trips, while every coordinator asks it who leads. To its leases the wait is a stall, so none ends meanwhile.
 
 use super::Consensus;
+use super::followers::Follower;
+use crate::health::Steal;
 use crate::io::Io;
 use leasehold_machine::timing::{DOUBT, ELECTION_TIMEOUT, MS};
 use leasehold_proto::NodeId;
@@ -36,13 +38,15 @@ impl Consensus {
         self.need.is_last && self.need.term == self.term() && self.leader().is_some()
     }
 
-    /// Of a leader's two followers, the one that has spoken an election timeout later than the other.
+    /// Of a leader's two followers, the one that has spoken an election timeout later than the other. Or the other is back, but a
+    /// [bond](super::bond) has kept it from counting yet.
     fn only_one_left(&self, now: u64) -> Option<NodeId> {
         let mut followers = self.voting_followers();
         let [Some(one), Some(other), None] = [(); 3].map(|()| followers.next()) else { return None };
         let silence = now.saturating_sub(one.heard_at.max(other.heard_at));
-        let is_gone = |id| self.bonds.silence(now, id) >= silence + ELECTION_TIMEOUT;
-        is_gone(one.id).then_some(other.id).or(is_gone(other.id).then_some(one.id))
+        let is_returning = |it: &Follower| self.bonds.ignores(it.id) || it.is_answering(now) && !it.is_live(now);
+        let is_gone = |it: &Follower| self.bonds.silence(now, it.id) >= silence + ELECTION_TIMEOUT || is_returning(it);
+        is_gone(one).then_some(other.id).or(is_gone(other).then_some(one.id))
     }
 
     /// How much longer than usual a leader goes on without a majority's answers.
@@ -57,6 +61,13 @@ impl Consensus {
     pub fn awaits_last_follower(&self, io: &Io) -> bool {
         self.only_one_left(io.now).is_some()
             && !self.has_majority(|it| io.now < it.heard_at + DOUBT + io.health.vitals.slack())
+    }
+
+    /// If their hosts take half of both followers' time, each commit waits for one of them. And with the leader gone, so would the next.
+    pub fn one_of_two_starved(&self, now: u64) -> Option<NodeId> {
+        let is_starved = |it: &Follower| it.last_ack.steal.is_some_and(Steal::is_half);
+        let are_both = self.voting_followers().filter(|it| is_starved(it) && it.is_answering(now)).count() == 2;
+        self.voting_followers().map(|it| it.id).max().filter(|_| are_both)
     }
 
     /// For a leader that hears only one of its followers, or is waiting for that one.

@@ -342,7 +342,7 @@ impl World {
                     }
                     self.timeline.add(Trouble::SteppedDown(group), Spell { from: self.now, until: self.now })
                 }
-                leasehold_node::Event::Replica { ref what, .. } if what.starts_with("its last follower is slow") => {
+                leasehold_node::Event::Replica { ref what, .. } if what.starts_with("it waits for a slow follower") => {
                     self.findings.tally.count("slow last followers replaced")
                 }
                 leasehold_node::Event::Damaged { group, .. } => {
