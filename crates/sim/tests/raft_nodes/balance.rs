@@ -210,3 +210,38 @@ fn a_leader_that_has_invited_nobody_yet_stands_again_at_once_after_a_later_term(
     let gap = cluster.wait_for(1_000, |cluster| cluster.leader(SHARD).is_some());
     assert!(gap < 150, "nobody led for {gap} ms");
 }
+
+/// Node 3 has missed a megabyte of one shard's log, which the throttle sends in 5 s. Returns how long it takes over that while
+/// calls wait so long at the others, and whether it led any shard while it was seconds behind.
+fn catching_up(wait_ms: u64) -> (u64, bool) {
+    let mut cluster = Cluster::unborn(5, 3, |tuning| {
+        (tuning.cached_bytes, tuning.retained_bytes, tuning.snapshot_bytes_per_sec) = (10_000, 1 << 30, 200_000)
+    })
+    .founded(5, 6, 600_000);
+    cluster.kill(3);
+    cluster.pass(1_000);
+    let tag = (0..100).find(|tag| cluster.put(1, &format!("{{{tag}}}"))).expect("a tag of that shard");
+    (0..1_000).for_each(|row| assert!(cluster.put(1, &format!("{{{tag}}}{row:0500}"))));
+    let (missed, mut has_led) = (cluster.replica(1, SHARD).unwrap().applied, false);
+    cluster.start(3);
+    let took = cluster.wait_for(60_000, |cluster| {
+        let now = cluster.now_ms * 1_000;
+        [1, 2].into_iter().for_each(|id| cluster.node(id).waited(now, wait_ms * 1_000));
+        if !cluster.now_ms.is_multiple_of(200) {
+            return false;
+        }
+        let applied = cluster.replica(3, SHARD).map_or(0, |it| it.applied);
+        has_led |= applied < missed * 3 / 4 && (0..6).any(|shard| cluster.leader(shard) == Some(3));
+        applied >= missed
+    });
+    cluster.pass(5_000);
+    assert!((0..6).any(|shard| cluster.leader(shard) == Some(3)));
+    (took, has_led)
+}
+
+#[test]
+fn a_node_that_returns_leads_nothing_until_it_has_caught_up_which_gives_way_to_calls() {
+    let [(idle, led_early), (loaded, _)] = [0, 2].map(catching_up);
+    assert!(!led_early);
+    assert!((3 * idle..5 * idle).contains(&loaded), "{idle} and {loaded} ms");
+}

@@ -52,3 +52,27 @@ fn it_never_puts_off_so_much_that_it_must_refuse_entries() {
     // It has room for about 130.
     assert!((30..80).contains(behind.iter().max().unwrap()), "{behind:?}");
 }
+
+/// Node 2's answers are lost for 1.5 s, while node 1 talks to the oracle. Returns whether that has cost an election.
+fn resigns(meanwhile: impl Fn(&mut Cluster, u64)) -> bool {
+    let mut cluster = cluster(1 << 20);
+    cluster.kill(3);
+    cluster.pass(2_000);
+    let term = cluster.replica(1, SHARD).unwrap().term;
+    cluster.cuts = vec![(2, 1)];
+    for ms in 0..1_500 {
+        meanwhile(&mut cluster, ms);
+        cluster.send(1, META, Request::Timestamp);
+        cluster.step();
+    }
+    cluster.cuts.clear();
+    cluster.pass(1_000);
+    cluster.replica(1, SHARD).unwrap().term > term
+}
+
+#[test]
+fn its_leader_waits_for_it_even_as_the_other_returns_but_not_if_it_is_cut_off_itself() {
+    assert!(!resigns(|_, _| {}));
+    assert!(!resigns(|cluster, ms| (ms == 400).then(|| cluster.start(3)).unwrap_or_default()));
+    assert!(resigns(|cluster, _| cluster.cuts = (2..=6).map(|id| (id, 1)).collect()));
+}
