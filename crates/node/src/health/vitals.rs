@@ -178,8 +178,8 @@ impl Steal {
         Delay::of(stretch(self.percent.into()))
     }
 
-    pub fn is_half(self) -> bool {
-        self.percent >= 50
+    pub fn percent(self) -> u8 {
+        self.percent
     }
 
     pub fn leads(self) -> usize {

@@ -110,7 +110,7 @@ impl Consensus {
 
     /// Whether the hosts of those that answer all take half of their time.
     pub fn has_only_starved_followers(&self, now: u64) -> bool {
-        let is_starved = |it: &Follower| it.last_ack.steal.is_some_and(Steal::is_half);
+        let is_starved = |it: &Follower| it.last_ack.steal.is_some_and(|it| it.percent() >= 50);
         self.voting_followers().any(is_starved)
             && self.voting_followers().all(|it| is_starved(it) || !it.is_answering(now))
     }

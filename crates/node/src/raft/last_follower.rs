@@ -8,13 +8,15 @@
 
 use super::Consensus;
 use super::followers::Follower;
-use crate::health::Steal;
 use crate::io::Io;
 use leasehold_machine::timing::{DOUBT, ELECTION_TIMEOUT, MS};
 use leasehold_proto::NodeId;
 
 /// How much longer than usual a last follower may be silent.
 const PATIENCE: u64 = 2_000 * MS;
+
+/// In percent of steal time. Below it a move gains too little for the relays that it upsets.
+const STARVED: u8 = 66;
 
 #[derive(Default)]
 pub(super) struct Need {
@@ -63,9 +65,9 @@ impl Consensus {
             && !self.has_majority(|it| io.now < it.heard_at + DOUBT + io.health.vitals.slack())
     }
 
-    /// If their hosts take half of both followers' time, each commit waits for one of them. And with the leader gone, so would the next.
+    /// If both followers are starved, each commit waits for one of them. And with the leader gone, so would the next.
     pub fn one_of_two_starved(&self, now: u64) -> Option<NodeId> {
-        let is_starved = |it: &Follower| it.last_ack.steal.is_some_and(Steal::is_half);
+        let is_starved = |it: &Follower| it.last_ack.steal.is_some_and(|it| it.percent() >= STARVED);
         let are_both = self.voting_followers().filter(|it| is_starved(it) && it.is_answering(now)).count() == 2;
         self.voting_followers().map(|it| it.id).max().filter(|_| are_both)
     }

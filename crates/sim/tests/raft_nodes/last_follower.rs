@@ -59,7 +59,7 @@ fn resigns(meanwhile: impl Fn(&mut Cluster, u64)) -> bool {
     cluster.kill(3);
     cluster.pass(2_000);
     let term = cluster.replica(1, SHARD).unwrap().term;
-    cluster.cuts = vec![(2, 1)];
+    cluster.cuts = vec![(2, 1), (2, 3)];
     for ms in 0..1_500 {
         meanwhile(&mut cluster, ms);
         cluster.send(1, META, Request::Timestamp);
