@@ -73,6 +73,11 @@ fn resigns(meanwhile: impl Fn(&mut Cluster, u64)) -> bool {
 #[test]
 fn its_leader_waits_for_it_even_as_the_other_returns_but_not_if_it_is_cut_off_itself() {
     assert!(!resigns(|_, _| {}));
-    assert!(!resigns(|cluster, ms| (ms == 400).then(|| cluster.start(3)).unwrap_or_default()));
+    let other_returns = |cluster: &mut Cluster, ms| {
+        if ms == 400 {
+            cluster.start(3)
+        }
+    };
+    assert!(!resigns(other_returns));
     assert!(resigns(|cluster, _| cluster.cuts = (2..=6).map(|id| (id, 1)).collect()));
 }
