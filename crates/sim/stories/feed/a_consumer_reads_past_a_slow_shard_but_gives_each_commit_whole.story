@@ -1,8 +1,6 @@
-# The accounts' values are held up, while Fay fetches later commits from the other shards.
-fay: follow page 1000
+# Fay begins late, so she fetches several batches at once. The accounts' values are held up, and later commits come first.
 ann: put seat/A1 ann
 ann: commit
-hold fay's listwrites to account
 ann: put seat/A2 ann
 ann: put account/ann 1
 ann: commit
@@ -11,12 +9,13 @@ bob: commit
 bob: put seat/A4 bob
 bob: put account/bob 1
 bob: commit
+fay: follow page 256 &
+hold fay's listwrites to account
 advance 500ms
 ---
-ann: committed
-fay: is fed seat/A1=ann
-ann: committed
+ann: committed [2 times]
 bob: committed [2 times]
+fay: is fed seat/A1=ann
 
 deliver
 advance 500ms
