@@ -156,7 +156,7 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 - [change-feed](change-feed.md): The feed reads a log of keys at each primary, and then the values.
 - [kept-history](kept-history.md): The meta group keeps history for consumers that are behind.
 - [feed-speed](feed-speed.md): How a consumer catches up quickly.
-- [keeping-up](keeping-up.md): Why a consumer fell behind busy leaders, and how commits earn the feed its share.
+- [keeping-up](keeping-up.md): Why a consumer fell behind busy leaders and slow shards, how commits earn the feed its share, and how each shard is read at its own pace.
 - [continuous-backup](continuous-backup.md): A continuous backup is a consumer of the feed.
 - [backup-in-the-nodes](backup-in-the-nodes.md): The nodes read a backup's rows straight from their tables.
 - [backup-parts](backup-parts.md): Files, folders and buckets hold the same parts and journals.

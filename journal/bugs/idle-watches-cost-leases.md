@@ -32,6 +32,18 @@ Without the ranges' change, one run with development nodes lost no hold, but had
 Two runs with no watch lost none, although one had all 20 in doubt. The tester's script, with development nodes and no pinning, lost 18 holds once, while the whole machine was very slow, and none in three later runs. That run had no control, and I did not trace it.
 The cure is for a node to answer for all its idle shards at once, which needs a new message. No test is expected to fail, since no run fails reliably.
 
+**Tried since: smaller bursts.** I thought that a node is late with its heartbeats because it takes up a round's 341 calls in one go. [This patch](../patches/feed-calls-for-each-node.patch) gives it only a few at a time.
+Three nodes with 1,024 shards shared two cores with five busy loops. Without any load they already took all that they could get, 0.8 core. These are elections in about 10 s:
+
+| | No watch | One watch | 16 calls at a time | 4 |
+|---|---|---|---|---|
+| First cluster | 0, 0, 0 | 1,024, 1,538, 1,025 | | |
+| Second, with no rest between runs | | 736, 1,571, 1,143 | 683, 117, 743 | 1,271, 192, 350 |
+| Third, with rests, and the watch on other cores | 1, 0, 3 | 0, 5 | 348, 0, 13 | 2, 2, 0 |
+
+With the patch the watch never opened in that time, and the gain is not clear. The 348 were one node that gave up all its shards because "its link is congested", on loopback.
+So the cure may lie in that judgement, or in what an idle shard costs, and not in the watch.
+
 **Tests.** `watches_that_open_together_share_their_rounds_and_each_begins_where_it_asked`, `idle_watches_wait_together_for_slow_shards_and_each_tells_of_that`, the suite's `watches.watches_that_open_together_share_their_calls_and_cost_no_lease`, and a unit test for each of the rest. They count calls, since CI cannot starve cores reliably.
 
 **Cost.** A watch that opens beside another waits for up to one more round. On over 200 slow shards, an idle watch's cursor moves less often.
