@@ -672,6 +672,32 @@ mod tests {
     }
 
     #[test]
+    fn a_snapshot_that_opens_as_the_window_leaves_it_is_kept_until_its_pin_can_have_come() {
+        let map = ClusterMap::new(1, vec![("a:1".into(), String::new())], 1, 1, 1_000).unwrap();
+        let mut meta = Meta::new(map.clone(), None);
+        meta.lead(&context(&map, 1));
+        // The shard reports, and somebody then asks for a snapshot, without ever pinning it.
+        let mut report_and_find = |secs: u64, at: Option<Timestamp>| {
+            let cx = Context { micros: secs * 1_000_000, ..context(&map, 1) };
+            meta.tick(&cx).unwrap();
+            let (pins, unresolved, safe_point, undated_until) = Default::default();
+            let report = GroupMessage::Pins { from: 0, pins, unresolved, unrenewed_ms: 0, safe_point, undated_until };
+            meta.message(&cx, report).unwrap();
+            meta.flush(&cx).unwrap();
+            let leader = meta.leader.as_mut().unwrap();
+            let floor = leader.consumers.floor();
+            (floor, leader.snapshot_call(&cx, 0, SnapshotCall::Find(Past::Timestamp(at.unwrap_or(floor)))))
+        };
+        (1..10).for_each(|secs| _ = report_and_find(secs, Some(Timestamp::NONE)));
+        let (edge, found) = report_and_find(10, None);
+        assert_eq!(found, Response::Readable(edge));
+        let (floor, found) = report_and_find(11, Some(edge));
+        assert!(floor > edge);
+        assert_eq!(found, Response::Readable(edge));
+        assert_eq!(report_and_find(12, Some(edge)).1, Response::TooOld);
+    }
+
+    #[test]
     fn an_unsafe_recovery_at_the_first_start_after_an_upgrade_does_not_age_the_history() {
         let map = ClusterMap::new(1, vec![("a:1".into(), String::new())], 1, 1, 600_000).unwrap();
         let cx = context(&map, LEAP);

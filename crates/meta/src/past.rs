@@ -28,7 +28,7 @@ impl Leader {
     /// The timeline's latest timestamp is a new one.
     pub(super) fn snapshot_call(&mut self, cx: &Context, owner: u64, call: SnapshotCall) -> Response {
         let heard = self.timeline.latest();
-        match call {
+        let response = match call {
             SnapshotCall::Find(Past::Timestamp(at)) => self.unless_unreadable(at),
             SnapshotCall::Find(Past::Name(name)) => self.safe_point.named.find(&name),
             SnapshotCall::Find(Past::Time(wall)) => match wall.saturating_sub(self.read_wall_clock(cx).unwrap_or(wall))
@@ -46,7 +46,14 @@ impl Leader {
             SnapshotCall::Change(change) => self.change_name(owner, change.0),
             SnapshotCall::Vouch(at) => self.vouch_for(at.0),
             SnapshotCall::List => Response::Snapshots(self.safe_point.named.list(owner, &self.timeline)),
+        };
+        // One that only a pin keeps is not renewed, or asking again and again would keep it for ever.
+        if let Response::Readable(at) = response
+            && at >= self.consumers.floor()
+        {
+            self.safe_point.await_pin(at);
         }
+        response
     }
 
     fn find_time(&self, cx: &Context, wall: u64) -> Response {

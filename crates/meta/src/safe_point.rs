@@ -183,6 +183,11 @@ impl SafePoint {
         Some(Retention { safe_point, snapshots, oldest, verdicts })
     }
 
+    /// Keeps a snapshot that has just been opened for a round, in which its coordinator pins it.
+    pub fn await_pin(&mut self, at: Timestamp) {
+        self.rounds[1] = merge([&self.rounds[1], &Pins { snapshots: vec![at], ..Pins::default() }].into_iter());
+    }
+
     /// Whether it stays readable when the safe point has passed it.
     pub fn is_pinned(&self, at: Timestamp) -> bool {
         self.unbroken.binary_search(&at).is_ok() || self.named.timestamps().any(|named| named == at)
