@@ -32,7 +32,7 @@ impl Resources {
                 purged_at,
             ),
             ("memtable_bytes", "Writes in memory that wait for a flush", disk.memtable_bytes),
-            ("block_cache_bytes", "Cached blocks of tables", disk.cache_bytes),
+            ("block_cache_bytes", "Blocks, filters and indexes of tables in memory", disk.cache_bytes),
             ("lock_bytes", "Memory for locks and open transactions", self.locks.used() as u64),
             ("lock_free_bytes", "What is left of the memory for those", self.locks.free() as u64),
         ];

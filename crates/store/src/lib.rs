@@ -43,6 +43,7 @@ use std::time::Duration;
 #[derive(Clone, Debug)]
 pub struct Options {
     /// For all the stores together: half for cached blocks and the hash index, half for writes not yet flushed.
+    /// The filters and indexes of small runs may take a quarter more.
     pub memory_bytes: usize,
     /// How many threads flush, and how many others compact.
     pub background_threads: usize,

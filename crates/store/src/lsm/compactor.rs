@@ -37,6 +37,10 @@ use std::time::SystemTime;
 /// Runs of up to this many tables' worth keep their filters and indexes in memory.
 const PINNED_TABLES: u64 = 8;
 
+/// Nor of more than this many times the room that is left for those. They take a sixteenth of a run, so its whole tier
+/// would fit, and the smaller runs that most reads find their rows in are the last to be left out.
+const PINNED_FOR_ROOM: u64 = 2;
+
 /// A compaction under way. Runs are counted from the oldest, because new ones arrive meanwhile.
 struct Compaction {
     /// How many runs are older than the inputs.
@@ -176,8 +180,8 @@ impl Compactor {
             self.tail = Tail::default();
         }
         let bytes: u64 = inputs.iter().map(Run::bytes).sum();
-        let residence =
-            if bytes <= PINNED_TABLES * tree.site.table_bytes { Residence::Pinned } else { Residence::Cached };
+        let most_pinned = (PINNED_TABLES * tree.site.table_bytes).min(PINNED_FOR_ROOM * tree.site.caches.room_to_pin());
+        let residence = if bytes <= most_pinned { Residence::Pinned } else { Residence::Cached };
         let merge = Merge::new(inputs.iter().flat_map(Run::stream))?;
         let sweeps = (inputs.len() == runs.len()).then(|| tree.version().passes.purge.began);
         self.compactions.push(Compaction { below, inputs: inputs.len(), merge, residence, victims, sweeps, _claims });

@@ -21,7 +21,7 @@ impl StoresMeter {
         let stores = Vec::from_iter(
             self.schedulers.lock().unwrap().iter().filter_map(|(id, it)| Some((id.group, it.upgrade()?))),
         );
-        let cache_bytes = self.caches.blocks.size();
+        let cache_bytes = self.caches.bytes();
         let mut sum = Readings { runs: 0, backlog_bytes: 0, memtable_bytes: 0, cache_bytes, purged_at };
         for (group, store) in stores.iter().filter(|(_, store)| store.tree.has_manifest()) {
             let version = store.tree.version();

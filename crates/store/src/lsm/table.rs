@@ -41,6 +41,9 @@ pub struct Caches {
     pub files: Arc<DescriptorTable>,
     pub index: HashIndex,
     pub misses: Misses,
+    /// Of the filters and indexes that open tables hold, outside `blocks`.
+    pinned_bytes: AtomicU64,
+    most_pinned_bytes: u64,
     last_id: AtomicU64,
 }
 
@@ -51,8 +54,19 @@ impl Caches {
             files: Arc::new(DescriptorTable::new((os::open_file_limit() / 4).clamp(16, 1 << 16))),
             index: HashIndex::new(memory_bytes / 4),
             misses: Misses::new(memory_bytes),
+            pinned_bytes: AtomicU64::new(0),
+            most_pinned_bytes: memory_bytes as u64 / 2,
             last_id: AtomicU64::new(0),
         }
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.blocks.size() + self.pinned_bytes.load(Ordering::Relaxed)
+    }
+
+    /// What is left for [`Residence::Pinned`] tables' filters and indexes.
+    pub fn room_to_pin(&self) -> u64 {
+        self.most_pinned_bytes.saturating_sub(self.pinned_bytes.load(Ordering::Relaxed))
     }
 
     /// Tells files with equal numbers apart.
@@ -180,7 +194,12 @@ impl Drop for Table {
     /// An open descriptor would keep a deleted file's space.
     fn drop(&mut self) {
         self.caches.files.remove_for_table(&(self.id, self.summary.number).into());
+        self.caches.pinned_bytes.fetch_sub(self.opened.get().map_or(0, pinned_bytes), Ordering::Relaxed);
     }
+}
+
+fn pinned_bytes(table: &lsm_tree::Table) -> u64 {
+    (table.pinned_filter_size() + table.pinned_block_index_size()) as u64
 }
 
 /// The library refuses an empty key, so every key is stored behind one byte.
@@ -287,7 +306,11 @@ impl Table {
         let (blocks, files, unused) =
             (self.caches.blocks.clone(), Some(self.caches.files.clone()), Checksum::from_raw(0));
         let opened = lsm_tree::Table::recover(self.path.clone(), unused, 0, self.id, blocks, files, true, true);
-        self.check(opened.map(|opened| self.opened.get_or_init(|| opened)))
+        let opened = self.check(opened)?;
+        Ok(self.opened.get_or_init(|| {
+            self.caches.pinned_bytes.fetch_add(pinned_bytes(&opened), Ordering::Relaxed);
+            opened
+        }))
     }
 
     pub fn path(&self) -> &Path {

@@ -250,3 +250,24 @@ fn a_store_asks_for_a_checkpoint_with_a_full_memtable_unless_that_would_be_large
     eventually("the checkpoint is durable", || store.checkpointed().unwrap() == 1);
     assert!(!asks(&mut *store));
 }
+
+#[test]
+fn filters_and_indexes_keep_to_their_share_of_the_memory_as_the_rows_grow() {
+    let root = tempfile::tempdir().unwrap();
+    let options = Options { table_bytes: 2 << 20, ..options(root.path()) };
+    let memory_bytes = options.memory_bytes as u64;
+    let mut node = Node::try_open_with(root.path(), "data", options).unwrap();
+    let (mut store, _) = node.open_store().unwrap();
+    let put = |row: u64| Put {
+        space: Space::Rows,
+        key: (row * 7_919 % 60_000).to_string().into(),
+        value: vec![0; 20].into(),
+    };
+    store.write(1, (0..60_000).map(put).collect());
+    checkpoint(&mut *store, 1);
+    let meter = node.disk.meter(drop);
+    eventually("the runs are merged", || meter.read().backlog_bytes == 0);
+    // A compaction that has just ended may still hold its inputs.
+    eventually("they fit", || (1..memory_bytes / 4).contains(&meter.read().cache_bytes));
+    assert!((0..60_000).map(put).all(|put| store.get(put.space, &put.key, NEWEST).unwrap() == Some(put.value)));
+}
