@@ -15,6 +15,7 @@
 //! a shard that is slow because of its heartbeats must not be sent more of them. A lease is five
 //! intervals, so there is time. For the same reason nothing else is sent beside it, and a follower's word
 //! that its reading was stale gives the leader a moment to answer too, so that the fresh one need go only there.
+//! Nor does it go to every replica while all of the coordinator's round trips take more than an interval.
 //!
 //! A replica that cannot log a heartbeat *notes* it. It keeps only the latest notes, and loses them if it restarts. So the
 //! heartbeats of a lease that is running out say what the earlier answers have proven.
@@ -557,6 +558,8 @@ impl Heartbeats {
             let starts = [member.since.max(member.renewed_from), reading.heard_at];
             starts.into_iter().any(|from| member.is_running_out(from, now, interval))
         };
+        // No replica could have answered in time.
+        shard.silent &= router.own_delay() <= interval;
         if shard.silent && shard.members.values().any(is_running_out) {
             self.pressed_until = self.pressed_until.max(now + interval * 3 / 2);
         }

@@ -11,6 +11,7 @@ mod gate;
 mod hot_rows;
 mod layout;
 mod map;
+mod own_delay;
 mod piggyback;
 mod recoveries;
 mod replies;
@@ -110,6 +111,7 @@ pub(crate) struct Router {
     /// The node outside the meta group that was heard from last.
     bystander: Option<NodeId>,
     piggyback: Piggyback,
+    own_delay: own_delay::OwnDelay,
     throttle: Throttle,
     /// The latest timestamps that were asked for only to test a way.
     timestamp_checks: VecDeque<u64>,
@@ -153,6 +155,7 @@ impl Router {
             peers: FxHashMap::default(),
             bystander: None,
             piggyback: Piggyback::default(),
+            own_delay: Default::default(),
             timestamp_checks: VecDeque::new(),
             unrouted: Vec::new(),
             map_asked_at: 0,
@@ -176,7 +179,13 @@ impl Router {
 
     pub fn next_id(&mut self) -> u64 {
         self.last_id += 1;
+        self.own_delay.sent(self.now, self.last_id);
         self.last_id
+    }
+
+    /// How long even the quickest answers have lately taken, from whichever node.
+    pub fn own_delay(&self) -> Micros {
+        self.own_delay.get(self.now)
     }
 
     /// The priority that the next call draws, if it is a read.

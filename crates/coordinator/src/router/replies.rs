@@ -1,7 +1,7 @@
 //! Matches replies to open calls, and deals with those that are for the router itself.
 
 use super::route::State;
-use super::{OpenCall, Owner, Router, Target};
+use super::{OWN_ID, OpenCall, Owner, Router, Target};
 use crate::Handle;
 use leasehold_proto::prefetch::{BATCH, prefetch};
 use leasehold_proto::*;
@@ -36,6 +36,9 @@ impl Router {
             return None;
         }
         self.issued = self.issued.max(reply.issued);
+        if reply.id > OWN_ID {
+            self.own_delay.answered(self.now, from, reply.id);
+        }
         let Some(mut call) = self.take_call(reply.id) else {
             if reply.response == Response::Reserved || reply.response.large_read().is_some() {
                 self.unreserve(from, reply.group, reply.id);

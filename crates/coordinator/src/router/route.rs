@@ -18,7 +18,7 @@ use crate::{MS, Micros};
 use leasehold_proto::wire::Lane;
 use leasehold_proto::*;
 
-/// A way is quiet after three of its usual round trips, within these bounds.
+/// A way is quiet after three of its usual round trips, within these bounds, or after twice the delay that all ways have.
 const PATIENCE: std::ops::RangeInclusive<Micros> = 100 * MS..=500 * MS;
 /// Calls that stay open, such as waiters, are checked this often.
 pub(super) const CHECK_PERIOD: Micros = 500 * MS;
@@ -125,8 +125,8 @@ impl Route {
         self.round_trip = ((7 * self.round_trip + took) / 8).min((self.round_trip + took) / 2);
     }
 
-    fn patience(&self) -> Micros {
-        (3 * self.round_trip).clamp(*PATIENCE.start(), *PATIENCE.end())
+    fn patience(&self, own_delay: Micros) -> Micros {
+        (3 * self.round_trip).clamp(*PATIENCE.start(), *PATIENCE.end()).max(2 * own_delay)
     }
 }
 
@@ -250,9 +250,9 @@ impl Router {
             Target::Leader(group) => self.dial_successor(group),
             Target::AnyNode => self.keep_timestamps_near(),
         }
-        let now = self.now;
+        let (now, own_delay) = (self.now, self.own_delay());
         let route = self.route_to(target);
-        let (patience, waited) = (route.patience(), now - route.asked_at);
+        let (patience, waited) = (route.patience(own_delay), now - route.asked_at);
         match (route.state, route.rival) {
             (State::Moving { to, .. }, _) if waited >= patience => self.take(target, to),
             (State::Moving { .. }, _) => {}
@@ -261,7 +261,7 @@ impl Router {
             (_, Some((rival, at))) if now - at >= patience / 2 => self.fail_over(target, rival),
             (_, Some(_)) => {}
             _ if route.doubted.is_some() => self.search(target),
-            _ if owed.quiet >= patience || owed.oldest.min(waited) >= CHECK_PERIOD => self.check(target),
+            _ if owed.quiet >= patience || owed.oldest.min(waited) >= CHECK_PERIOD.max(patience) => self.check(target),
             _ => {}
         }
     }
@@ -301,10 +301,10 @@ impl Router {
 
     /// Asks by every way, unless that has just been done.
     pub fn search(&mut self, target: Target) {
-        let (now, map) = (self.now, self.map.clone());
+        let (now, map, own_delay) = (self.now, self.map.clone(), self.own_delay());
         let route = self.route_to(target);
         let count = if let Target::Leader(group) = target { map.replicas(group).len() } else { AT_A_TIME };
-        if now - route.asked_at < route.patience() || !route.budget.spend(now, count) {
+        if now - route.asked_at < route.patience(own_delay) || !route.budget.spend(now, count) {
             return;
         }
         route.asked_at = now;
