@@ -3,11 +3,11 @@
 //! `cargo run --profile sim -p leasehold-sim --example night -- calm slow zone both 17`
 
 use clap::Parser;
-use leasehold_sim::night::{self, Night};
+use leasehold_sim::night::{self, Mishap, Night, Sickness};
 
 #[derive(Parser)]
 struct Args {
-    /// calm, slow, zone, both, hot, transfers, fleet, fleet-zone, wide, large, large-restart, large-zone, swamped, or a seed of the shape `straggling`
+    /// calm, slow, zone, both, hot, transfers, fleet, fleet-zone, wide, large, large-restart, large-both, swamped, or a seed of the shape `straggling`
     #[arg(required = true)]
     scenes: Vec<String>,
     /// For the named scenes
@@ -49,7 +49,11 @@ fn main() -> Result<(), String> {
             }
             ("large", _) => (Night::large_fleet(), args.seed),
             ("large-restart", _) => (Night::large_fleet().with_restart(), args.seed),
-            ("large-zone", _) => (Night::large_fleet().with_zone_lost(4_000..14_000), args.seed),
+            ("large-both", _) => {
+                let mut night = Night { rate: 58_000, ..Night::large_fleet() }.with_zone_lost(4_000..18_000);
+                night.mishaps.push((4_000..9_000, Mishap::Sick(4, Sickness::Speed(20))));
+                (night, args.seed)
+            }
             ("swamped", _) => {
                 let night = Night { nodes: 24, shards: 48, rate: 96_000, scale: 160, secs: 22, ..Night::calm() };
                 (

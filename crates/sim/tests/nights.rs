@@ -85,3 +85,9 @@ fn drawn_nights_refuse_and_delay_nobody_and_change_no_leader_needlessly() {
         assert_eq!(run(seed, Shape::Straggling, false).findings.violations, [], "seed {seed}");
     }
 }
+
+#[test]
+fn a_large_fleet_comes_back_from_a_restart_at_its_peak() {
+    let night = play(Night { secs: 16, ..Night::large_fleet() }.with_restart());
+    assert!(night.succeeded(14..16) > 1_400, "800 come in a second: {night}");
+}

@@ -660,3 +660,43 @@ fn a_successor_that_is_cut_off_is_gone_round_as_soon_after_a_slow_leader_as_afte
     };
     assert_eq!(millis(150 * MS), millis(MS));
 }
+
+/// Thirty shards each get a call a second and have a lease to renew. Returns the checks and heartbeats of the last ten seconds.
+fn upkeep_with_answers_after(round_trip: Micros) -> (u64, u64) {
+    let (mut router, mut heartbeats) = (router(30, 30), crate::heartbeats::Heartbeats::new(1));
+    for primary in 0..30 {
+        let txn = Txn { id: TxnId { coordinator: 1, number: primary.into() }, primary, lease_ms: 5_000 };
+        heartbeats.join(router.now, Handle(1), txn, router.now, None);
+    }
+    let mut on_the_way = VecDeque::new();
+    for ms in 0..20_000 {
+        router.now += MS;
+        if ms == 10_000 {
+            router.stats = Stats::default();
+        } else if ms % 33 == 0 {
+            router.open(Owner::Txn(Handle(1)), Target::Leader(ms / 33 % 30), get(1));
+        }
+        router.tick();
+        heartbeats.tick(&mut router);
+        on_the_way.extend(router.outputs.drain(..).map(|output| (router.now + round_trip, output)));
+        while let Some((_, Output::Send { node, call, .. })) = on_the_way.pop_front_if(|(at, _)| *at <= router.now) {
+            let (leader, epoch) = (router.map.replicas(call.group)[0], router.map.epoch);
+            let response = match call.request {
+                Request::Check { .. } => Response::Missing { calls: vec![], in_line: vec![], epoch },
+                Request::Heartbeat(_) => Response::Renewed { ended: vec![] },
+                _ => Response::Done,
+            };
+            let (issued, recoveries, ways) = (Issued::default(), Default::default(), Some(Ways::straight_to(leader)));
+            let reply = Reply { id: call.id, group: call.group, term: 1, clock: 0, issued, recoveries, ways, response };
+            router.reply(node, &reply);
+            heartbeats.reply(&mut router, node, &reply);
+        }
+    }
+    (router.stats.probes, router.stats.heartbeats)
+}
+
+#[test]
+fn a_client_whose_every_answer_is_late_sends_no_more_for_that() {
+    let [(_, usual), (checks, heartbeats)] = [MS, 3_000 * MS].map(upkeep_with_answers_after);
+    assert!(checks < 100 && heartbeats <= usual + 30, "{checks} checks, and {heartbeats} heartbeats for {usual}");
+}

@@ -34,8 +34,9 @@ const PULSE: u64 = 5_000;
 const LONE_PACKET: u64 = 12_000;
 const UPKEEP: u64 = 3_000;
 
-/// In a crowd, a round spends so many nanoseconds on other nodes' work, and the rest stays in their sockets.
-const PEERS_READ: u64 = 4_000_000;
+/// In a crowd, a round spends so many nanoseconds on other nodes' work, and the rest stays in their sockets. With so small a
+/// share a restart goes as it did on a fleet, whose nodes have since been given more.
+const PEERS_READ: u64 = 1_000_000;
 
 /// A round reads so many of a real node's calls, and the rest stay in their sockets. It serves so many as they come.
 const CALLS_READ: u64 = 2_000;
@@ -106,7 +107,9 @@ impl Processor {
 
         let work = || inbox.iter().filter(|it| it.lane != Lane::Pulse);
         let packets = FxHashSet::from_iter(work().map(|it| it.from)).len() as u64;
-        let calls = work().filter(|it| matches!(it.message, Message::Call(..))).count() as u64;
+        let is_scaled =
+            |it: &&Packet| matches!(it.message, Message::Call(..)) && crowd * cost_in_crowd(&it.message) == 0;
+        let calls = work().filter(is_scaled).count() as u64;
         self.cost = ROUND + (inbox.len() - work().count()) as u64 * PULSE + scale * (packets * PACKET + calls * CALL);
         self.cost += crowd * inbox.iter().map(|it| cost_in_crowd(&it.message)).sum::<u64>();
 
