@@ -155,3 +155,4 @@ The original burst, once, at a load of about 90: the row made 272 commits a seco
 
 Once more, with [work refused as it comes](refused-as-it-comes.md), at a load of 60 to 90: the row made 195 to 343 commits a second for the 45 s after the burst, with 6,000 in line. Before the burst it made 296 of the 300 that were asked, with nine waiting.
 So a handoff took about 3.5 ms, against 1.5 at high priority, and the line neither collapsed nor drained. What stands in the way is the handoff's chain of wake-ups and its sync, and no rule of overload. Only a grant before the commit is durable would shorten that.
+At a load of 140, with [the changes for late answers](late-is-not-lost.md), it kept at least 197 a second, and its line fell from 9,900 to 6,100. That is the same miss.
