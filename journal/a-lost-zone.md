@@ -52,7 +52,7 @@ Of those, seven tenths were for a client's own link. The rest were for `leader_l
 | I tried | But |
 |---|---|
 | Patience whenever the third replica is away | A leader that was cut off just as the third returned kept its coordinators for 2 s. Now it must hear some other node |
-| A window for the longest round trip that counts | A follower that really cannot carry the log got a longer queue, and its move took 3 s more |
+| A window for the longest round trip that counts | A follower that really cannot carry the log got a longer queue, and its shard had not recovered after 10 s |
 | No move to even the counts for five minutes, anywhere | New nodes would have stayed empty for as long as followers were replaced |
 | Replacing one of two followers from 50% of steal | The slowest transaction fell from 80 to 28 ms, but a shard that needed both as relays had 400 to 750 ms during the move |
 
