@@ -65,6 +65,7 @@ So they follow real spells, of which over half soon end. I changed nothing.
 
 - With three nodes a leader hears no other node, so it resigns after 0.3 s as before.
 - A leader that is cut off from its two followers, but not from other nodes, keeps its coordinators for 2 s more if the third replica returns just then.
+- `status` shows a shard as serving for up to 2.3 s after its last follower has died.
 - At one copy in 3 s, the last of a starved node's six shards waits 15 s for its turn.
 - No node knows another's size. A large cluster's meta replica now stays until its delay is 60 ms, and may then still go to a smaller machine.
 - A node that has led nothing is a costly heir, since it has no connections and cold rows. The ranking does not count that.
