@@ -65,6 +65,12 @@ The longer read is the least certain. In one seed without the two rules, a round
 
 So they may cost a few refusals where nothing would have collapsed. I did not find which change does that.
 
+**On 66 machines,** at 105,000 a second on 126 shards, a lost zone refused 762,457 before and collapsed. With these changes and [those for a lost zone](a-lost-zone.md) it refused 4,850, and a restart of every node
+healed in 16 s. That is one run of each, and does not tell the two sets of changes apart.
+
+With no budget at all, so that only leaders talk, 500 seeds of `stormy` and `sick` passed. One other, `sick` 7000004, refused a first read as `too_old` after it had waited for a mend for longer than that seed's history of 3 s.
+It passes with the usual budget. I take that for a matter of timing, and did not trace it further.
+
 ## A starved client
 
 On 1,005 nodes, two clients' machines had round trips of 7 to 9 s, and sent twice the packets of the others. A client doubted each way after 0.5 s, and then asked every replica of every shard. Its heartbeats went to all of them too.
@@ -97,6 +103,7 @@ My first scene had threads that were 38% busy, and recovered in 2 s.
 ## What is left
 
 - **A lasting overload carries 60 to 90% of what the nodes can,** in the simulator. Each node's share swings between none and all, so many transactions are granted on one shard and refused on another. No setting above cured that.
+- **Goodput in a deep overload on three nodes** was a fifth below 0.4.1's. Nothing here addresses that, and I did not measure it again.
 - **A shard with no leader is still asked by all others,** twice a second, and by every coordinator. To back off would delay a handoff once it is back.
 - **A heartbeat that goes to every replica is passed on up to ten times** while the leader's commits are late. That was about a tenth of the nodes' time in the worst scenes.
 - **A node that wakes from a pause relays the checks that lay in its sockets,** although their callers have gone elsewhere. `large-both` falls to a third for its last two seconds, when its zone wakes.
