@@ -73,7 +73,7 @@ The peak makes about 262,000 commits a second. Each has 1.1 KB on two shards, ta
 
 | Limit | Figure | So one part can take |
 |---|---|---|
-| Its processor | 11 to 15 µs a commit here, and 15 to 20 on the fleet's machines. Merging and writing are on one thread | 110,000 a second at best there, for one second. With four parts that leaves too little to catch up |
+| Its processor | 11 to 15 µs a commit here, and 15 to 21 on the fleet's machines. Merging and writing are on one thread | 110,000 a second at best there, for one second. With four parts that leaves too little to catch up |
 | Its memory | 512 MiB must hold what commits while the slowest shard answers | 110,000 a second, if that takes 3 s |
 | The lag | The slowest primary's list, and then the slowest shard's values | One to two of the longest stalls, however the calls are made |
 | A round of calls | 450 calls for a quarter of the feed, when 12,288 commits have gathered | 11,000 a second for all parts together, however many there are: under 1% of the checkout's |
