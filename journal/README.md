@@ -116,6 +116,7 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 - [reactors](reactors.md): A node divides its shards among reactor threads.
 - [io-threads](io-threads.md): Under load, other threads take clients' sockets and row lookups.
 - [a-nodes-wake-ups](a-nodes-wake-ups.md): Fewer I/O threads, reading ahead for one store, and the paces that lost.
+- [cold-leaders](cold-leaders.md): Why later nights began worse, and how a new leader's values come back to the page cache.
 - [rounds-and-wake-ups](rounds-and-wake-ups.md): Fewer rounds and wake-ups between the socket and the shard.
 - [shard-data-path](shard-data-path.md): Less time and fewer allocations in a shard.
 - [long-rounds](long-rounds.md): A backlog is worked off in bounded steps.
@@ -220,6 +221,7 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 - [payments](payments.md): Where a payment's time goes, against PostgreSQL.
 - [handoff-measurements](handoff-measurements.md): Handoffs and heartbeats.
 - [night-tail](night-tail.md): What sets the sale night's p99 on one machine.
+- [a-long-night](a-long-night.md): What grows in 70 minutes, a bound for tables' filters, and three leads.
 - [store-costs](store-costs.md): What the store costs a sale night.
 - [followers-hash-index](followers-hash-index.md): A node that only follows fills its hash index.
 - [checkout-cost](checkout-cost.md): What the fixes for 0.3.0 cost a checkout.

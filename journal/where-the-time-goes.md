@@ -82,7 +82,7 @@ These were other machines of the same sizes, whose hosts took 14% and not 12%. T
 | Auditing | 3.7 | 3.9 | 4.6 | 6, 4, 11, 0, 8, 71 | 2, 1, 11, 0, 6, 79 | 0.7 |
 
 The old build refused five times as many here as on the first machines, so the hosts matter more than the builds. The new build had no night with a lost zone on new data, so the two are not fairly compared. It may be worse.
-Each night on the same data began worse than the one before, with a p99 of 0.5, 1.2 and 3 s before any fault. I do not know why.
+Each night on the same data began worse than the one before, with a p99 of 0.5, 1.2 and 3 s before any fault. [The hosts took more, and leaders had gone back to starved machines](cold-leaders.md).
 
 The consumer had four parts, on four machines. It printed about a quarter of the commits, and **fell at least 40 s behind** in a minute.
 
