@@ -20,3 +20,21 @@ One machine cannot answer: it has no slowest host among hundreds, and its packet
 So two shards for each node suit that rate, although I expected fewer to have the better median. One part of a consumer was 5 to 15 s behind at 52,500 a second.
 
 **Each split took 11 s,** since a shard with holds [waited for a quiet moment](splits.md#decisions) that never came. From 60 shards to 240 would have taken over half an hour.
+
+### What the fixes gain
+
+The same sizes on new machines, with three more for a consumer in three parts. 4c76cb8f has a leader that [waits for its last follower](ZONE), shards' [questions within a budget](OVERLOAD), and a feed that [reads each shard at its own pace](keeping-up.md).
+They were not timed apart here. Every audit passed. It took 86 core-hours.
+
+| Build, shards and rate | Scene | Checkout | Refused | Slowest handoff |
+|---|---|---|---|---|
+| 4c76cb8f, 126, 105,000/s | A zone is cut off for 25 s | A p50 of 95 before, and 120-280 during | **4,864,** and 239 in the next 18 s | |
+| | Then every node is killed, and started 2 s later | Whole again after 16 s | 337,000, and 404 leases were lost | 9.7 s, across the restart |
+| 4b92809c, the same on new data | The zone | A p50 of 200 | **762,457.** It had not recovered 20 s after the cut | **19.7 s** |
+| 4c76cb8f, 21, 52,500/s | 130 s with 350,000 holds: the zone, and then 63 splits | 65 / 681 | **None** | 5.3 s |
+
+A split took 1.3 s. The consumer was at most 3 s behind in the fifth seconds that I read, but for 8 s across the restart.
+
+## The small fleet
+
+**The question.** What do [the twelve machines](fleet-7.md) hold with those fixes, with 24 shards and with four? Do they refuse anybody at 30,000 a second with each zone cut off in turn?
