@@ -25,6 +25,8 @@ pub struct Follower {
     pub(super) answered_at: Option<u64>,
     /// When it last answered a heartbeat.
     pub(super) acked_at: u64,
+    /// When it last asked for a report, which it does only while it follows nobody.
+    pub(super) asked_at: u64,
     pub(super) last_ack: HeartbeatAck,
     pub(super) probation: Probation,
     pub(super) catch_up: CatchUp,

@@ -54,8 +54,10 @@ impl Consensus {
     /// How much longer than usual a leader goes on without a majority's answers.
     ///
     /// One that hears no node at all has been cut off. The third replica may be back, so it must let its coordinators go.
+    /// A follower that asks for reports is not slow: it has stopped, or lacks proof of its disk.
     pub(super) fn patience(&self, io: &Io) -> u64 {
-        let is_patient = io.now < io.transport.heard_at + DOUBT && self.only_one_left(io.now).is_some();
+        let is_slow = |id| self.followers.iter().any(|it| it.id == id && it.asked_at <= it.heard_at);
+        let is_patient = io.now < io.transport.heard_at + DOUBT && self.only_one_left(io.now).is_some_and(is_slow);
         io.health.vitals.slack() + if is_patient { PATIENCE } else { 0 }
     }
 

@@ -533,6 +533,7 @@ impl Consensus {
 
     /// Reports only what is durable, since the asker will wait for a log that new.
     pub(super) fn report(&mut self, io: &mut Io, to: NodeId, nonce: u64) {
+        self.followers.iter_mut().filter(|it| it.id == to).for_each(|it| it.asked_at = io.now);
         if self.is_stopping() {
             // It is about to stop, so it must not be chosen to hold a receipt.
             return;
