@@ -225,7 +225,8 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 - [store-costs](store-costs.md): What the store costs a sale night.
 - [followers-hash-index](followers-hash-index.md): A node that only follows fills its hash index.
 - [checkout-cost](checkout-cost.md): What the fixes for 0.3.0 cost a checkout.
-- [earlier-figures](earlier-figures.md): The figures of early builds.
+- [earlier-figures](earlier-figures.md): The figures of builds up to 0.4.0.
+- [figures-of-0.5](figures-of-0.5.md): Every run of 0.5.0 against 0.4.1 on one machine, and what limits each missed goal.
 - [release-figures](release-figures.md): The figures of 0.3.0 on one machine.
 - [nights-of-0.4](nights-of-0.4.md): Sale nights on one machine, on the way to 0.4.0.
 - [fleet](fleet.md): Sixty shards on separate machines.

@@ -21,7 +21,7 @@ Reading the tables needed no new message. A scan for no rows waits for every wri
 one flush puts the snapshot into tables. In every other case, and at damage, the job scans. That flush makes a node with 1,024 tiny shards take 18–42 s.
 `chaos` compares each base with the one before it and the feed's commits. It failed at once while the feed still lacked ttls.
 
-[Performance](../docs/performance.md#backups) has the result. Beside backups to a file the p99 was measured only on the busy machine: 35 ms against 21, and 21 against 15 and 42.
+[Earlier figures](earlier-figures.md#backups) has the result. Beside backups to a file the p99 was measured only on the busy machine: 35 ms against 21, and 21 against 15 and 42.
 
 ## Not kept: pacing a consumer that catches up
 

@@ -1,6 +1,196 @@
-# Figures of the builds up to 46b102b
+# Figures of earlier builds
 
-This was the manual's page before nodes had [reactors](reactors.md) and locks were [votes](votes.md). [The manual](../docs/performance.md) has the current figures.
+[The manual](../docs/performance.md) has the current figures.
+
+## Builds of 0.3.0 and 0.4.0
+
+This was the manual's page in 0.4.1.
+
+Figures that name no build are of development builds of 0.3.0, before fixes that [cost speed](checkout-cost.md). The others are of development builds of 0.4.0.
+Clusters have three replicas and real fsync. Commands are `leasehold bench …` unless they name a script, and [benchmarks.md](../docs/benchmarks.md) defines the workloads.
+Pairs of times are the checkout's p50 / p99 in ms. All machines are virtual, and their hosts have other tenants.
+
+### The peak on 388 machines
+
+76d92c6, a profile-guided development build of 0.4.0, with TLS and `--memory-mib 8192`. 60 shards and the meta group have 183 machines of 4 cores in three zones, and 400 coordinators have 200 of 3.
+The network is a tunnel on the same cores. The hosts were busy: the median storage machine lost 18% of the time that it wanted, and the worst 82%. The [journal](fleet-6.md) has the details.
+
+`sale-night --coordinators 400 --holds 1000000` ran beside a consumer in four parts, while shards split, nodes restarted and a zone was cut off for two minutes:
+
+| | 300,000 a second for 600 s | Then 150,000 for 250 s |
+|---|---|---|
+| Refused | **4.1%** | **1.0%** |
+| Before the zone was cut off | 2.1% | 0.01% |
+| Checkout's p50 | 136 | 102 |
+| Audit; live leases lost | Passed; none | Passed; none |
+| Slowest handoff | 5.38 s | 5.02 s |
+| The consumer's lag | **Grew to 460 s** | Under 2 s, and 14 s with the zone away |
+
+![The checkout's p50, commits and refusals in each second at 300,000 transactions a second](faults-of-0.4.svg)
+
+The limit is one thread on each of the slowest few leaders. At 5,000 transactions a second a shard's thread is about 70% busy, so it has little to spare for a slow or shared processor.
+Four shards at that load lost a zone for a minute with none refused, at 44 / 337. On quiet hosts, 0.3.0 [held 150,000 a second](fleet-3.md) without faults or TLS, at 34 / 68.
+
+### 2 TB on 500 machines
+
+140 shards on 420 machines of 2 cores, the meta group on three of 4, and 400 coordinators on 76 of 4, on 0.4.0. A tenth of the machines lost 30% or more of their time to their hosts.
+The [journal](fleet-5.md) has the details.
+
+| | Result |
+|---|---|
+| Serving after `init`; after all nodes are killed and start as after a reboot | 1.8 s; 3.5 s |
+| Loading 2 TB, with `--cold-gb 1825` | 396 s |
+| `sale-night --rate 150000`, for 65 s, with a storm, a wiped node and a killed meta leader | 59 / **667**. **1,972 of 9.8 million were refused.** No live lease was lost |
+| Rebuilding that node's 16 GB, with `--copy-rate-mib 128` | 138 s |
+
+Give the meta group of a large cluster several cores: its leader's machine used 1.8. With one core each and a build of 0.3.0, [1,000 machines never served](fleet-3.md#machines-of-one-core), and on 613 a live lease was lost
+for a reason that is not known. No later build has run at those sizes.
+
+### One machine
+
+Three nodes with 12 shards and the driver share a 32-core AMD EPYC machine and its one disk. Runs last 60 s. *Host* is the processor time
+lost to the host. CPU is for each transaction. The [journal](nights-of-0.4.md#the-last-builds) has every run.
+
+| `sale-night` | p50 / p99 | Refused | Host, s | Nodes' CPU, µs | Clients' |
+|---|---|---|---|---|---|
+| `--rate 30000`, 2cb246a | 13 / 32, 18 / **62**, 9.3 / 26 | None | 35, 179, 32 | 351–421 | 172–208 |
+| The earlier 4bb7b0a, in turn with that | 9.5 / 24, 37 / **176**, 8.7 / 28 | None | 24, 479, 21 | 294–434 | 199–215 |
+| `--rate 60000`, 99aaa9d | 14 / **71**, 13 / **51**, 12 / 19 | None | 18, 11, 3 | | 119–133 |
+
+On a quieter machine 4bb7b0a's p99 at 30,000 was 12–16. The tail comes from spells of a slow disk or a busy host, so no [capacity](../docs/benchmarks.md#sale-night), which needs a p99 of 50 ms, is shown in every run.
+At 75,000 one night had 36 / 139, and two **refused 25% and 35%**, before [a fix](piled-leaders.md) whose gain there is unproven.
+
+Growing to 24 shards on six nodes at 30,000 a second, as `scripts/grow` does, refused nobody. On that one disk it took the p99 from 48 to **197**, and from 24 to **882**.
+
+#### Failovers
+
+`scripts/failover --tls` on 0.4.0: one shard in memory, at 5,000 a second from 400 coordinators, with a core for each node. Three runs each refused nothing.
+
+| Fault | Slowest checkout, ms |
+|---|---|
+| None | 34–38 |
+| Nodes restart in turn | 99–112; an earlier run, 318 |
+| A zone loses power, or is isolated for 15 s | 609–682; an earlier run, 847 |
+
+#### Beside PostgreSQL
+
+3e98de2 against PostgreSQL 18 with quorum commit on three members, [set up like this](race.md#method). Servers and driver share 14 cores of such a machine. Medians of three runs in turn, of 4 s.
+
+| Workload | Commits/s: Leasehold, PostgreSQL | Ratio | p99, ms: Leasehold, PostgreSQL |
+|---|---|---|---|
+| `checkout`, with 640 and 128 clients | 53,711, 14,017 | 3.8 | 19, 16 |
+| `payment`, with 60 and 48 | 13,925, 14,592 | 0.95 | 17, 12 |
+| `payment --lock-receipt` with 76, against the same | 20,693, 14,592 | 1.4 | 14, 12 |
+
+Leasehold's p99 is always worse. Payments are bound by their hottest row, which a plain payment holds for two durable rounds, and one that locks its receipt for one. The [journal](payments.md) has every run.
+
+#### Adjacent seats
+
+On 0.4.0, 200 buyers in one Rust process each offer all 997 blocks of four among 1,000 seats to `lock_first`. All have theirs after 52–83 ms, in five runs of `examples/adjacent_seats` against
+`leasehold up` on a busy machine.
+
+#### Through a gateway
+
+On 0.4.0, one process runs the checkout in a closed loop. It shares 7 cores of a busy machine with the gateway and three nodes, whose data is in memory. Ranges are of three runs of 5 s, and the [journal](multiplex.md) has profiles.
+
+| Program | Checkouts/s | Its CPU for each, µs | The gateway's |
+|---|---|---|---|
+| `typescript/examples/rate.ts 128` | 3,909–4,803 | 184–222 | 80–93 |
+| `python/overhead.py asyncio 128` | 3,092–3,563 | 301–322 | 112–125 |
+| `python/overhead.py threads 64` | 1,301–1,678 | 690–910 | 143–181 |
+
+With TLS, 16 busy cores and a later build, one Go process makes 16,252–21,064 checkouts a second (`go/examples/rate -buyers 1024`), and one Java 25 process 18,940–26,104 (`shop.Rate 1024 5 0`).
+With 15,000 buyers who each hold for 1.2 s, they make 8,417–10,298, at a p99 of 0.4–1.4 s. The [journal](go-and-java.md) has every run.
+
+#### Beside other work
+
+Short runs at 30,000 a second, like those of `scripts/beside`. None was refused.
+
+| Beside | p99 without and with it, ms |
+|---|---|
+| A consumer of the whole feed | 12–24, 32. The feed's delay had a p99 of 96 |
+| `--counter add` | 12–24, 44 |
+| A consumer that [catches up](feed-speed.md#beside-the-checkout), on 0.4.0 | 14–15, 17–23. If it writes to the nodes' disk, 30–60 |
+| Backups to a file on the nodes' disk, on 0.4.0 | 14–16, **123–130** |
+
+#### Backups
+
+`scripts/backup-rate`, once each on 0.4.0. Three nodes with 12 shards, MinIO and the command share 14 cores of a busy machine. The bucket, and the larger cluster, are in memory.
+
+| | 0.4 GB | 3.7 GB |
+|---|---|---|
+| MB/s for each node, at the default rate | 109 | 127 |
+| The same without a limit | 214 | 367 |
+
+A node takes about 6 s of processor time for each GB. A continuous backup read a backlog of 560,000 checkouts in 1.9 s, with 457 MiB.
+
+`SECS=10 TO=/dev/shm scripts/beside plain,shared --rate 30000 --accounts 2000000` ran six times on 32 idle cores. The checkout's p99 was 13–21 ms alone, and 14–24 while the nodes wrote one backup after another.
+The worst pair grew by 19%.
+
+#### The change feed
+
+One consumer catches up on a sale night with 500,000 accounts, on 0.4.0. A commit has 1.1 KB, or 3.5 KB as JSON. Three nodes with 12 shards and the consumer share 14 cores of a busy machine.
+Rust is `examples/feed_rate`, and a proxy makes the round trip of 30 ms. The [journal](feed-speed.md) has the details.
+
+| Consumer | Thousands of commits a second, for 500,000 | For 50,000 | Nodes' µs a commit, for 500,000 |
+|---|---|---|---|
+| Rust | 253, 263 | 127 | 21 |
+| Just after the nodes start | 212, **82**, 218 | | 24 |
+| With a cold page cache too | **70** | | 34 |
+| Rust, at 30 ms | 200, 199 | 97 | 23 |
+| `watch --json` into a pipe | 134, 139; at 30 ms 140 | 130 | 21–22 |
+| The gateway, to a reader that decodes nothing | 129 | 110 | 36, with the gateway's |
+
+No consumer took more than 240 MB. One that is current was not measured at such rates.
+
+#### Overload, and a full shard
+
+| Run | Result |
+|---|---|
+| `scripts/overload 0-2 3-15 80000 22` | 17,300–21,800 commits a second during the burst, and no lease lost (three runs). Refusals took up to 3.3 s at p99 during it, and 7.8 s in one run. [Saturated links](refused-as-it-comes.md#a-true-overload) between nodes do far worse |
+| `scripts/full-shard`: one replica of 33 GB at 2,500/s, with its files dropped from the page cache every second | 2.8 / 5.7, against 2.2 / 3.5 for a small shard. The node took 3,680 of its 4,096 MiB |
+| `heartbeats`, on 4b3ac1c: 150,000 open transactions | Bystanders keep 95% of their rate, with 1.26 times their p99 |
+
+### The handoff
+
+The lease is 5 s.
+
+| Run | Locks are free after at most |
+|---|---|
+| `handoff --case cut-holder`, on one machine, 4b3ac1c | 5.02 s |
+| `handoff --case dead-holder`, likewise, while leaders are killed, paused or cut off | 5.83 s |
+| `storm`, likewise: 20,000 locks with 5,000 waiters | 5.05 s. Bystanders' p99 is 1.10 times the usual |
+
+In [recorded runs under faults](final-check.md#the-fifth-check), 1,795 handoffs came at most 0.95 s after the lease. Longer runs of the two builds before had six that were
+[later than promised](../docs/known-issues.md): up to 4.13 s after the lease behind a congested leader, and 3.64 s on starved nodes.
+
+### Restores
+
+`scripts/restores` on 0.4.0, into three nodes with six shards on one machine, with rows of 340 to 400 bytes and no rate limit. Each result was compared with its source.
+The first column has three runs on 32 idle cores and one disk. The second has single runs on 7 cores of a busy machine, with the data in memory.
+
+| Seconds for | 0.21 GB | 1.09 GB |
+|---|---|---|
+| `restore` from `file://` | 1.0–1.2 | 4.1, or 3.0 with twice the nodes and cores |
+| `import` | 1.2–1.3 | 5.7 |
+| `restore --prefix`, every row missing | 1.2–1.5 | 6.5 |
+| `restore --prefix`, no row changed | 0.8–1.6 | 7.4 |
+| `delete --prefix` | 0.7–0.8 | 6.5 |
+
+On the idle machine a restore of 2.28 GB took 12.4–15.2 s, and each node used 1.2 GiB. Every byte is written six times, here to the same disk.
+The nodes together take 19 to 31 CPU seconds for each GB, and took 44 and 59 in the first runs on a fresh machine.
+
+On the 7 cores, about 87,000 checkouts of a continuous backup replayed in 0.4 s, and 720,000 in 2.6 s.
+
+Beside a load at the default rate, a sale night's p99 there rose by 10% to 66% in four pairs of short runs: from 22–27 ms to 26–40.
+
+### Not measured
+
+Nights near capacity for over ten minutes, a shard of 33 GB with three replicas, a `restore` or a backup across machines, and a counter's peak rate.
+
+## Builds up to 46b102b
+
+This was the manual's page before nodes had [reactors](reactors.md) and locks were [votes](votes.md).
 Some scripts have changed since: `scripts/full-shard` no longer provokes a merge.
 
 Every run has three replicas unless it says otherwise, real fsync and garbage collection, and ends with an audit of every
@@ -12,7 +202,7 @@ over loopback. Two such machines differed by 30% on the same build, so compare o
 Each section names its builds, or its journal file does. Every build before 147d8e0 had rare bugs that broke a promise, which
 [the bug reports](bugs) describe. Only one series below is of code that has all those fixes.
 
-## Against PostgreSQL
+### Against PostgreSQL
 
 PostgreSQL 18 has two standbys with quorum commit and fsync. Servers and driver share 14 cores of one machine. Three alternating runs
 of 10 s (`hot-row`: 5 s) of 7d129a6, with ratios of medians. The last two columns are from a second series, of 17c0f11, on a machine whose
@@ -38,7 +228,7 @@ With all the fixes (e7c4b6f, three runs on another machine, without PostgreSQL),
 With 400 coordinators of one client each on 32 cores, so that nothing shares a packet, `checkout` did 19,600–31,800 a second with a p99 of
 21–38 ms in the second series. That is 2.1 times the baseline.
 
-## The sale night
+### The sale night
 
 `sale-night --rate R` on all 32 cores of one machine, with its hot sale and its cuts. Three runs of 60 s in each row, and one machine for each
 build. Nothing was refused.
@@ -60,7 +250,7 @@ The hot sale sells 64–74 seats a second beside these loads, and about 70 alone
 
 An open transaction takes 865–875 bytes on each replica (three runs of 7436524: `heartbeats --secs 1 --warm-up 1 --clients 16 --accounts 10000 --shards 12`).
 
-## The handoff
+### The handoff
 
 One machine, a 5 s lease, and real cuts between processes. Three runs of cc82297. The row marked \* is two runs of 7436524, on 14 cores that
 other work shared and with the data in memory.
@@ -97,13 +287,13 @@ At the hot sale the time from a release to the next grant is 2.5–2.6 s at p99 
 of a2a46b0 on shared cores). A released seat is kept for the first in line even while she waits for its neighbour. Letting later buyers pass her would
 sell about a tenth more hot seats a second, but is not first come, first served: see [journal/waiting-lines.md](waiting-lines.md).
 
-## Separate machines
+### Separate machines
 
 Virtual machines of 4 AMD EPYC cores and 16 GiB. Each storage machine runs three nodes of one replica each, so there are as
 many machines as shards, and three more for the meta group. Nodes run under `chrt --reset-on-fork --fifo 1`. Each figure is one
 run. Machines differ by up to a factor of two, and change within minutes.
 
-### Sixty shards
+#### Sixty shards
 
 These figures are of earlier builds: 7436524 at 6 and 20 shards, and f4a8f27 at 60, where all but the five-minute runs also have 66f7e70.
 
@@ -143,7 +333,7 @@ storm, and 5.98 s with a third of the storage isolated. After that third came ba
 
 ![Commits, refusals and latency through the faults](fleet.svg)
 
-### Twenty shards
+#### Twenty shards
 
 Scaled down to 20 storage machines and 133 coordinators on 12, with 10 million accounts. Two builds took turns on the same machines, whose
 latencies were over twice those of the table above. No run lost a lease or failed its audit.
@@ -164,7 +354,7 @@ handoffs were late before that change, and none of 48 after it: the slowest took
 
 [A saturated network](#overload) has been measured only on one machine.
 
-### Power loss
+#### Power loss
 
 Six shards on six machines of 2 cores, under a sale night of 2,500 a second and [recording clients](../docs/history.md#on-your-own-machines), on
 cb12995. Power was cut 18 times, on one, two or all replicas of a shard, and unsynced writes were dropped. There were also slow
@@ -174,7 +364,7 @@ After a cut of all machines, commits resumed within about a second of the nodes'
 second, with cold caches and under load, nodes took **19–30 s** to start, since each reads its whole log. The first minute then averaged 540 and 855
 commits a second, and the usual 2,300 followed (two runs of 3a0ca04). One of 46 handoffs spanned that outage, and took over 20 s.
 
-## A full shard
+### A full shard
 
 `scripts/full-shard --dir D --cgroup G` gives one replica 33 GB of accounts, and runs a sale night of 2,500 a second that reads them at
 random. `G` is a memory cgroup that holds the node and its page cache to 4 GiB. The script provokes a merge that rewrites all 33 GB, which
@@ -191,7 +381,7 @@ No run had a violation, and none had a refusal or a lost lease before the kills.
 RocksDB had the better p99, and these runs cannot tell how much of that is the machine's other work. Its adapter is an untuned patch
 (`git show 2081322:journal/rocksdb.patch`), and it rewrote only 0.2 GB of the loaded tables. The disk is virtual, and its host may cache reads.
 
-## Losing a node
+### Losing a node
 
 One machine, whose three nodes share the disk. The p99 is the checkout's. No run had a refusal, a lost lease or a violation.
 
@@ -213,7 +403,7 @@ new leaders in 13–29 ms. The p99, usually 12–27 ms, was 30–44 ms in the fi
 The node's return on its own disk, 5 s later, raised single seconds to 34–65 ms. A machine that loses power closes no connection, so its
 shards wait 0.3 s for an election.
 
-## Overload
+### Overload
 
 `scripts/overload 0-2 3-15 RATE` confines three nodes to three cores of one machine, and raises a sale night from 5,000 to RATE arrivals
 a second for 10 s. Their peak is 20,100–22,000 commits a second (six runs of dc63dbc, at 26,000 and 34,000 arrivals). The table is of nine
@@ -245,7 +435,7 @@ runs are of 4a5c604, on cores that other work shared and with the data in memory
 | `clients 20 200 20000`, one run | 1,920 | 8.0 s | 5 s |
 | `nodes 60 200 16000 --coordinators 400`, one run | 1,700, less than half of what these links carry | 1.5 s | 1 s |
 
-## Other operations
+### Other operations
 
 One machine, medians of three runs of `cargo run --release --example sizes`.
 
@@ -263,7 +453,7 @@ Mutual TLS costs the closed-loop checkout 2–10% of its rate (two pairs of runs
 `restore` checked the file in 3 s and loaded it into 12 shards in 73 s. Neither took more than 69 MiB (one run). Beside a backup
 of 1.1 GB from 12 shards, which took 2.5 s, the payments' p99 went from 5–12 ms to 10–20 ms (one run).
 
-## Through the gateway
+### Through the gateway
 
 One machine, `leasehold up`, six runs of 2–5 s of `cargo run --release -p leasehold-gateway --example overhead -- --threads 4
 --clients 128` and of `python python/overhead.py threads|asyncio N 2`.

@@ -26,7 +26,7 @@ Three nodes and the consumer on 7 cores of a machine whose load average was over
 | Stepping to a neighbouring key in place of a search, and reading only what the link's page takes | 151,000, 163,000, 173,000 | 32, 28, 28, against 35, 30, 29 |
 | No comparison with an empty bound | 153,000, 180,000, 163,000 | 29, 26, 28, against 32, 29, 28 |
 
-From the third row on, the 7 cores were nearly full. [Performance](../docs/performance.md#the-change-feed) has the figures on 14.
+From the third row on, the 7 cores were nearly full. [Earlier figures](earlier-figures.md#the-change-feed) has the figures on 14.
 
 I had expected stepping to halve the lookups' cost, since seats and orders are neighbours. It gave 5%. Lookups are still half of the nodes' time, much of it probably cache misses in the table library's blocks.
 The empty bound showed as 3.7% of the profile in a check of one range. I take it to be `memcmp`'s masked load from a slice that points nowhere. Every point read made such a comparison for each run, so the checkout may gain too.

@@ -180,6 +180,6 @@ I did not thin out the notes between replicas. Their two paths are what keeps a 
 
 ## Every case again (cc82297)
 
-Three runs on a machine with nothing else, which [earlier-figures.md](earlier-figures.md#the-handoff) gives. One missed a target of speed: the slowest queue at the hot row had 0.87 of the
+Three runs on a machine with nothing else, which [earlier-figures.md](earlier-figures.md#the-handoff-1) gives. One missed a target of speed: the slowest queue at the hot row had 0.87 of the
 shortest's rate, where 0.9 is wanted. The others had 0.92 and 0.98, and a run of e9cc03f with the data in memory 0.94. The rate with 20 waiters itself went from 1,457 to 756 over
 the three runs, and in two of them 200 waiters were quicker than 20. So I take the miss for the disk's drift, but have not shown that.

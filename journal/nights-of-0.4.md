@@ -4,7 +4,7 @@ Nights as defined, with all their accounts and cuts, of 60 s on an otherwise idl
 
 ## 0258d29 against e321031
 
-[docs/performance.md](../docs/performance.md#one-machine) has the totals. Each turn was e321031 at 30,000 a second, then 0258d29 at 30,000 and at 75,000, with no rest for the disk.
+[Earlier figures](earlier-figures.md#one-machine) has the totals. Each turn was e321031 at 30,000 a second, then 0258d29 at 30,000 and at 75,000, with no rest for the disk.
 
 | Run | The worst second's p99 in each 5 s |
 |---|---|
