@@ -8,7 +8,7 @@ A seed replays only at its commit:
 cargo run --profile sim -p leasehold-sim --example seeds -- --shape sick --from 1112 --trace
 ```
 
-Those from 40,000,000 on ran at 4b92809c, and the others at 7e761992, unless a row says otherwise.
+Those from 40,000,000 to 40,022,699 ran at 4b92809c, and the lower ones at 7e761992, unless a row says otherwise.
 
 ## Fixed
 
@@ -25,7 +25,8 @@ Those from 40,000,000 on ran at 4b92809c, and the others at 7e761992, unless a r
 |---|---|---|
 | `regions` 2002892, and 1000115, 1000377 and 1000709 at 97008067 | A congested leader is replaced after 0.9 to 1.1 s | Its follower [first tries its own link](../../crates/node/src/raft/congestion.rs), which takes a round trip for each step. Without that, a group would go round links that are all as narrow |
 | `regions` 2000313, 2001974, 40009592, and 1000404 at 97008067 | A `lock_first` takes 2.0 to 3.5 s | Its groups overlap and span shards, so it needs up to ten calls in a row. Each takes 0.2 s through a follower in the third zone |
-| `regions` 40002349, 40007746 | A read or a lock takes 2.2 to 2.4 s | Its client is cut off from the nodes of two zones. It looks for a way to the oracle, and only then for one to the shard. Each search takes 0.7 to 1.2 s, since patience grows with the round trip |
+| `regions` 40002349, 40007746, 40031773 at 414a4085, 40033840 at 42fea0c6, and 40023685 on a branch just before 4c76cb8f | A call takes 2.1 to 2.4 s | Its client is cut off from two nodes. It looks for a way to the oracle and to each shard, one after the other. Each search takes 0.4 to 1.3 s, since patience grows with the round trip |
+| `regions` 40033599 at 42fea0c6, 40035312 at fa29d0ef | A shard has no leader for 1.0 s | Its zone was cut off just as a node there won an election, or was handed the group. The others first gave that node its time, which has the distance in it |
 | `sick` 3102438 | A shard has no leader in time | It was handed back to a node whose link had begun to fill 0.6 s before, and that leader was replaced after 1.2 s. A node takes a second to notice its link |
 
 Two such failovers as a lease ends would not fit into P4's 2 s. No seed has had both.
@@ -44,6 +45,13 @@ Each passes with its judge corrected and the same events.
 | `regions` 40002666 | Calls failed as `damaged` | The only sound copy was cut off. The judge took a replica that was just moving in for another | Counts only replicas that have rows |
 | `sick` 1487 | Reads failed after 7.6 s of their 10 | Their only sound copy was behind a link of 4 kB/s, which the judge accepted as the cause of a wait but not of a timeout. The client's clock ran at 137% | Accepts it for both |
 | `regions` 1000451 | A new shard waited for an operator | Two of its folders were copies. The third replica was born after its folder had been copied, and so was an original. The manual [says](../../docs/promises.md#old-disks) that such a shard waits | Knows which groups a copy had |
+
+Two judges are still wrong, and fail such a seed again:
+
+| Seed | What showed | What happened |
+|---|---|---|
+| `sick` 40033964 at 42fea0c6 | A commit's outcome was unknown after 6 s | The only sound copy of its row was on a node whose log had stalled. It was mended 14 ms after that ended. The judge accepts this cause only for `unavailable` |
+| `stormy` 40034983 at fa29d0ef | A shard waited for an operator, who never came | All three folders were copied, but the group had committed with the first before the other two went. So it was an original again. The simulator counts it as a copy until all its node's groups have caught up |
 
 ## Planted bugs
 
