@@ -23,13 +23,18 @@ Those from 40,000,000 to 40,022,699 ran at 4b92809c, and the lower ones at 7e761
 
 | Seeds | What shows | Cause |
 |---|---|---|
-| `regions` 2002892, and 1000115, 1000377 and 1000709 at 97008067 | A congested leader is replaced after 0.9 to 1.1 s | Its follower [first tries its own link](../../crates/node/src/raft/congestion.rs), which takes a round trip for each step. Without that, a group would go round links that are all as narrow |
-| `regions` 2000313, 2001974, 40009592, and 1000404 at 97008067 | A `lock_first` takes 2.0 to 3.5 s | Its groups overlap and span shards, so it needs up to ten calls in a row. Each takes 0.2 s through a follower in the third zone |
+| `sick` 40019254, and 40043232 at 8f70c728 | A live holder loses its lease, although its shard stood still for less than the lease less one interval | The leader's machine died a moment before the last replica paused. The heartbeat in between went only to the leader, and the others get one only an interval later. So the holder had no round trip for longer than its lease. Sending an unanswered heartbeat to the others within 0.1 s would end it, at a cost in messages whenever a leader is slow |
+| `regions` 2002892, 40039857 at 8f70c728, and 1000115, 1000377 and 1000709 at 97008067 | A congested leader is replaced after 0.9 to 1.1 s | Its follower [first tries its own link](../../crates/node/src/raft/congestion.rs), which takes a round trip for each step. Without that, a group would go round links that are all as narrow |
+| `regions` 2000313, 2001974, 40009592, 40041619 at 8f70c728, and 1000404 at 97008067 | A `lock_first` takes 2.0 to 3.5 s | Its groups overlap and span shards, so it needs up to ten calls in a row. Each takes 0.2 s through a follower in the third zone |
 | `regions` 40002349, 40007746, 40031773 at 414a4085, 40033840 at 42fea0c6, and 40023685 on a branch just before 4c76cb8f | A call takes 2.1 to 2.4 s | Its client is cut off from two nodes. It looks for a way to the oracle and to each shard, one after the other. Each search takes 0.4 to 1.3 s, since patience grows with the round trip |
-| `regions` 40033599 at 42fea0c6, 40035312 at fa29d0ef | A shard has no leader for 1.0 s | Its zone was cut off just as a node there won an election, or was handed the group. The others first gave that node its time, which has the distance in it |
+| `regions` 40033599 at 42fea0c6, 40035312 at fa29d0ef, 40041007 at 8f70c728 | A shard has no leader for 1.0 to 1.1 s | Its zone was cut off just as a node there won an election, or was handed the group. The others first gave that node its time, which has the distance in it |
 | `sick` 3102438 | A shard has no leader in time | It was handed back to a node whose link had begun to fill 0.6 s before, and that leader was replaced after 1.2 s. A node takes a second to notice its link |
 
 Two such failovers as a lease ends would not fit into P4's 2 s. No seed has had both.
+
+**What I got wrong.** The holder in 40019254 had a slow clock, so I blamed that, and let the judge allow for it. Then 40043232 failed alike on a true clock. That allowance is gone again.
+
+`straggling` also fails some seeds with a late checkout or a needless change of leader, such as 45000001 and 45000002 at 8f70c728. They are not traced.
 
 ## The judge was wrong
 
@@ -38,7 +43,6 @@ Each passes with its judge corrected and the same events.
 | Seed | What showed | What happened | The judge now |
 |---|---|---|---|
 | `stormy` 3100944 | A holder that "kept reaching" its shard lost its lease | It had heard no node for 2.4 s of a 2 s lease, so P6 demanded the expiry. An outage put that off by 3 s. Its only call had taken no key, and the judge counted a lease from the first key | Counts such a lease from when its holder was told of it |
-| `sick` 40019254 | Likewise | The leader died, and 0.4 s later the last replica paused for 1.5 s. The holder's clock ran at 77%, so it had no round trip for 2.1 s of a 2 s lease | Takes the interval between heartbeats on the holder's clock |
 | `stormy` 40018186 | A key that a cancelled call had asked for stayed locked | The simulated application crashed in the same microsecond, before anything was sent. The lease ended in time | Expects no release from a transaction that is abandoned in that round |
 | `regions` 40009512 | Two replicas had no leader for 7 s | The meta group was down, and the leader was cut off 0.15 s after the third replica had come back. That is [the exception](../../docs/promises.md#the-fault-model) in the promises. The judge allowed 0.1 s for the news and a round trip | Adds the distance twice |
 | `sick` 1112 | The audit met a damaged row | Two replicas lost it, and the third was at entry 50 of 86. The only log that reached back so far was on a node that lost large packets. So the row was [lost](../../docs/damage.md), and the simulated operator did not believe it | Does not count the log of such a node |

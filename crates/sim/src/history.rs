@@ -26,8 +26,6 @@ pub fn plus(value: Option<Value>, delta: i64) -> Option<Value> {
 pub struct History {
     /// The longest round trip between two zones.
     pub distance: Micros,
-    /// How far each coordinator's clock goes in a second.
-    pub clock_speeds: Vec<Micros>,
     pub txns: Vec<TxnRecord>,
     /// The newest that any node has had, also while all that have it are down. It tells who had which key under any layout.
     pub map: ClusterMap,

@@ -118,6 +118,24 @@ fn a_lost_range_of_verdicts_keeps_no_lock_on_a_shard_that_is_cut_off() {
     assert!(is_freed("seat", cut), "the lock stays");
 }
 
+/// journal/bugs/seeds-that-fail.md. The whole shard stands still for less than her lease less one interval.
+#[test]
+#[should_panic(expected = "the lease ends")]
+fn a_lease_outlasts_a_standstill_that_begins_just_after_its_leader_has_failed() {
+    let is_kept = |gap| {
+        [0, 100, 200, 300].iter().all(|phase| {
+            let told = tell(&format!(
+                "own machines; ann: begin lease:2s; ann: lock seat/A1; advance 1s; advance {phase}ms; pause seat1 &; \
+                pause seat2 &; advance {gap}; pause seat3 &; advance 1500ms; resume seat1 &; resume seat2 &; resume seat3 &; advance 3s"
+            ));
+            assert!(told.contains("ann: holds seat/A1"), "{told}");
+            !told.contains("lease expired")
+        })
+    };
+    assert!(is_kept("0ms"));
+    assert!(is_kept("350ms"), "the lease ends");
+}
+
 /// journal/bugs/refusals-after-a-burst.md. A limit on their packets stands for the clients' processor time.
 #[test]
 fn nobody_is_refused_once_a_burst_has_been_worked_off() {

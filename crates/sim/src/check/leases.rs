@@ -50,12 +50,9 @@ impl Run<'_> {
         // Noise can put a verdict off for long, so the lease may have ended at any time.
         let is_noisy = !self.timeline.never(Trouble::Noise, from, decided);
         let from = if is_noisy { began } else { from };
-        // On a slow clock its heartbeats are further apart, which leaves less of the lease for a standstill.
-        let speed = self.history.clock_speeds[txn.app].min(SECOND);
-        let gap = lease(txn).saturating_sub((lease(txn) - longest_standstill(txn.lease_ms)) * SECOND / speed);
         let has_way = self.timeline.had_way(txn.app, primary, from, decided)
             || self.timeline.reached_one(txn.app, primary, began, decided)
-            || self.timeline.reached_one_but_for(gap, txn.app, primary, began, decided);
+            || self.timeline.reached_one_but_for(longest_standstill(txn.lease_ms), txn.app, primary, began, decided);
         let reached = has_way && !self.missed_two_fifths(txn, primary, from, decided);
         // P6 demands this expiry, however long leaders that follow an outage have put it off.
         let leased = txn.leased.iter().find(|(of, _)| *of == id).map(|&(_, since)| since);

@@ -30,7 +30,6 @@ impl World {
     /// Starts an application whose clock shows `speed` microseconds a second.
     pub fn add_app(&mut self, speed: u64, check_lease: bool) -> usize {
         let (index, clock) = (self.apps.len(), self.clock(speed));
-        self.history.clock_speeds.push(speed);
         let config = Config { check_lease, ..Config::new(FIRST_ID + index as u64) };
         let newest = self.newest_map();
         let map = if newest.epoch == self.map.epoch { self.map.clone() } else { Arc::new(newest.clone()) };
