@@ -28,13 +28,14 @@ Those from 40,000,000 to 40,022,699 ran at 4b92809c, and the lower ones at 7e761
 | `regions` 2000313, 2001974, 40009592, 40041619 at 8f70c728, and 1000404 at 97008067 | A `lock_first` takes 2.0 to 3.5 s | Its groups overlap and span shards, so it needs up to ten calls in a row. Each takes 0.2 s through a follower in the third zone |
 | `regions` 40002349, 40007746, 40031773 at 414a4085, 40033840 at 42fea0c6, and 40023685 on a branch just before 4c76cb8f | A call takes 2.1 to 2.4 s | Its client is cut off from two nodes. It looks for a way to the oracle and to each shard, one after the other. Each search takes 0.4 to 1.3 s, since patience grows with the round trip |
 | `regions` 40033599 at 42fea0c6, 40035312 at fa29d0ef, 40041007 at 8f70c728 | A shard has no leader for 1.0 to 1.1 s | Its zone was cut off just as a node there won an election, or was handed the group. The others first gave that node its time, which has the distance in it |
+| `sick` 40044788 at 8f70c728 | A new shard has no leader in time | It was born of a split on its parent's leader, whose link had begun to fill 0.5 s before. That leader was replaced after 0.44 s |
 | `sick` 3102438 | A shard has no leader in time | It was handed back to a node whose link had begun to fill 0.6 s before, and that leader was replaced after 1.2 s. A node takes a second to notice its link |
 
 Two such failovers as a lease ends would not fit into P4's 2 s. No seed has had both.
 
 **What I got wrong.** The holder in 40019254 had a slow clock, so I blamed that, and let the judge allow for it. Then 40043232 failed alike on a true clock. That allowance is gone again.
 
-`straggling` also fails some seeds with a late checkout or a needless change of leader, such as 45000001 and 45000002 at 8f70c728. They are not traced.
+`straggling` also fails some seeds with a late checkout or a needless change of leader, such as 45000001, 45000002 and 45000035 at 8f70c728. They are not traced.
 
 ## The judge was wrong
 
