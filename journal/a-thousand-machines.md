@@ -27,7 +27,7 @@ The hosts were busy: some coordinators' machines lost half of their cores. One s
 | 97: every node is killed, and started 2 s later | Commits resumed at 102. **Then all 22 coordinators' machines collapsed,** for about 50 s. 4,874 leases were lost in the whole night |
 | Its audit | **247 violations.** The 20 that were shown are locks still held 7 s after the coordinators had finished. None was left a minute later. The report hid the rest, so I cannot rule out a wrong row. It now counts such locks as one |
 
-The last night's collapse also reached the nodes, whose median machine resent 1,000 segments a second. I do not know whether those locks' holders were still sending heartbeats.
+The last night's collapse also reached the nodes, whose median machine resent 1,000 segments a second. Those locks' requests had most likely [waited in the clients' queues](bugs/violations-without-a-text.md).
 
 ## What grows with the number of nodes
 
@@ -61,7 +61,7 @@ The storage machines' hosts took 7%, and the coordinators' 13%. `init` took 8.5 
 | 130-175 | Every node is killed, and started 2 s later. Commits resume after 3 s | 0 | 38 | 6,275 |
 | 175-190 | Calm, with a p99 of 101 ms | 13,884 | 31 | None |
 
-The audit of 9.4 million rows found no violation, and no zombie committed. That does not explain the 227 violations which the earlier report hid.
+The audit of 9.4 million rows found no violation, and no zombie committed. That does not explain the 227 violations which the earlier report hid, and [repeats](bugs/violations-without-a-text.md) found only locks that late requests had taken.
 Each handoff took at most 5.0 s, but for one of 9.8 s across the restart. **6,275 leases were lost.** The report does not say whose, or when.
 
 **The refusals without a fault came with two starved clients.** Their hosts took 4.4 of their 8 cores, and a bare round trip from them took 7 to 9 s, which is longer than a lease. The other 26 machines resent almost nothing.
