@@ -37,6 +37,7 @@ All that shares a reactor's time for its peers' sockets with Raft's entries and 
 | A round reads its peers' work for up to 8 ms, and not 2 | `server/src/callers/connections.rs` |
 
 **What P4 pays.** Nothing while nodes keep up, and the budget lasts. Otherwise a cut that begins just then is gone round later: by one repeat beyond the budget, and at a node that is behind by the 1.25 s at most that it takes to find its link down.
+The first keeps P4 in the simulator. [The second breaks it](bugs/handoff-on-nodes-that-are-behind.md).
 
 ## What each gains
 

@@ -341,3 +341,26 @@ fn both_survivors_of_a_dead_node_can_restart_together_before_and_after_finalize(
         assert!(commits_after(&faults), "the survivors do not serve after {faults}");
     }
 }
+
+/// This and the next are an open bug: journal/orderly-stops.md#what-still-waits.
+#[test]
+#[should_panic(expected = "two good disks do not serve")]
+fn any_two_nodes_serve_after_all_three_have_left_receipts_in_turn() {
+    let stops = [3, 2, 1].map(|node| format!("shut down meta{node}\nadvance 1s\nkill meta{node}\n")).concat();
+    let serves = |then: &str| commits_after(&format!("{stops}restart meta2\nrestart meta3\n{then}"));
+    assert!(serves("restart meta1\n"));
+    assert!(serves(""), "two good disks do not serve");
+}
+
+#[test]
+#[should_panic(expected = "the survivors do not serve")]
+fn both_survivors_of_a_dead_node_can_leave_receipts_and_restart_together() {
+    let serves = |then: &str| {
+        commits_after(&format!(
+            "power off meta3\nadvance 2s\nshut down meta2\nadvance 1s\nkill meta2\nshut down meta1\nadvance 1s\nkill meta1\n\
+            restart meta1\nrestart meta2\n{then}"
+        ))
+    };
+    assert!(serves("restart meta3\n"));
+    assert!(serves(""), "the survivors do not serve");
+}

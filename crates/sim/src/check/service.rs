@@ -42,7 +42,10 @@ pub fn check(history: &History, timeline: &Timeline, findings: &mut Findings) {
                 Error::Unknown { .. } => undisturbed(),
                 Error::Unavailable(_) => {
                     let call = txn.prompt_calls.iter().find(|(_, ended)| ended == when);
-                    let had_copies = |&(started, _): &_| lacking_a_copy(history, timeline, started, *when).is_empty();
+                    // A copy that came back well before the call gave up is no excuse.
+                    let had_copies = |&(started, _): &(Micros, _)| {
+                        lacking_a_copy(history, timeline, started.max(when.saturating_sub(PROMPT)), *when).is_empty()
+                    };
                     undisturbed() && call.is_none_or(had_copies)
                 }
                 Error::Damaged { shard, key } => {

@@ -61,6 +61,9 @@ pub fn tell(script: &str, trace: bool) -> Telling {
     if script.lines().any(|line| line == "large cluster") {
         setup.tuning = Tuning { mesh_nodes: 0, oracle_askers: 2, ..setup.tuning };
     }
+    if script.lines().any(|line| line == "few broadcasts") {
+        setup.tuning.broadcasts_per_sec = 1;
+    }
     if script.lines().any(|line| line == "cold rows") {
         (setup.row_read, setup.tuning.calls_in_order) = (20 * MS, 0);
     }

@@ -8,6 +8,7 @@
 //! | `cold rows` | Every call goes through its reactor's queue, and waits for up to 20 ms while its rows are read |
 //! | `new cluster` | The story begins 0.1 s after the nodes, and not 2 s |
 //! | `large cluster` | The nodes spare messages as hundreds would |
+//! | `few broadcasts` | A reactor's budget is one message a second to all of a shard's replicas |
 //! | `watch questions for 5s` | Tells how many nodes carry shards' questions and answers |
 //! | `shuffled coordinators` | Leaders send coordinators to their followers at random |
 //! | `pause WHO`, `suspend WHO`, `stall [stores of] WHO`, `resume WHO` | A suspended clock stands still. `stall` stops fsync |
@@ -15,6 +16,7 @@
 //! | `overload WHO` | Until `resume`, it refuses all the new work that it may |
 //! | `fill up WHO`, `exhaust WHO`, `use up WHO` | Until `resume`, its disk has only its reserve left, or half of that, or nothing |
 //! | `backlog at WHO` | From then on it finds that calls have waited for 1.5 s |
+//! | `backlog of 300ms at WHO` | From then on it reads other nodes' work so much later, and knows that |
 //! | `kill WHO`, `power off WHO`, `restart WHO` | |
 //! | `back up WHO`, `wipe WHO`, `restore WHO` | The last two kill it, and leave an empty or the old disk |
 //! | `move WHO`, `move back WHO` | Each kills it. It restarts on a copy on a new machine, or on what it left on the last |
@@ -105,6 +107,7 @@ impl Story {
             | ["shuffled", "coordinators"]
             | ["own", "machines"]
             | ["new" | "large", "cluster"]
+            | ["few", "broadcasts"]
             | ["dead", "after", _] => {}
             ["watch", "questions", "for", time] => self.watch_questions(words::duration(time)),
             ["advance", time] => self.advance(words::duration(time)),
@@ -113,6 +116,9 @@ impl Story {
             }
             ["backlog", "at", who] => {
                 self.hosts(who).into_iter().for_each(|it| self.world.let_calls_wait(node(it), 1_500 * MS))
+            }
+            ["backlog", "of", wait, "at", who] => {
+                self.nodes(who).into_iter().for_each(|it| self.world.let_peers_wait(it, words::duration(wait)))
             }
             ["overload", who] => self.strike(who, |host| Fault::Overload(node(host))),
             ["fill", "up", who] => self.strike(who, |host| Fault::FullDisk(node(host), FreeSpace::Full)),

@@ -35,7 +35,8 @@ impl Timeline {
     /// A bond without cause excuses nothing.
     pub fn bind(&mut self, group: GroupId, [giver, holder, ignored]: [NodeId; 3], now: Micros) {
         let causes = [Trouble::Node(ignored), Trouble::Shunned(ignored), Trouble::Noise];
-        if moments(now.saturating_sub(SILENCE), now).all(|at| causes.iter().any(|&cause| self.has(cause, at))) {
+        let is_silent = |at| causes.iter().any(|&cause| self.has(cause, at));
+        if group != META && moments(now.saturating_sub(SILENCE), now).all(is_silent) {
             self.bonds.push(Bond { group, giver, holder, ignored, from: now, until: NEVER });
         }
     }
@@ -115,6 +116,19 @@ mod tests {
     #[test]
     fn a_bond_is_an_excuse_only_after_a_second_of_silence() {
         assert_eq!([1_800, 2_000].map(|at| is_judged(at, &[NO_HOLDER, NO_META], &[])), [true, false]);
+    }
+
+    #[test]
+    fn only_a_shards_bond_beside_a_silent_peer_is_an_excuse() {
+        let excuses = |group, troubles: &[Trouble]| {
+            let mut timeline = Timeline::default();
+            troubles.iter().for_each(|&trouble| timeline.begin(trouble, 0));
+            timeline.bind(group, [2, 1, 3], 2_000 * MS);
+            !timeline.bonds.is_empty()
+        };
+        let cases: [&[Trouble]; 2] = [&[], &[Trouble::Node(3)]];
+        assert_eq!(cases.map(|it| excuses(0, it)), [false, true]);
+        assert_eq!(cases.map(|it| excuses(META, it)), [false, false]);
     }
 
     #[test]

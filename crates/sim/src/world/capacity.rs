@@ -49,6 +49,12 @@ impl World {
         self.server(node).call_wait = wait;
     }
 
+    /// The node reads other nodes' work so much later, and knows that. It reads heartbeats and calls at once.
+    pub fn let_peers_wait(&mut self, node: NodeId, wait: Micros) {
+        self.let_calls_wait(node, wait);
+        self.server(node).peers_wait = wait;
+    }
+
     /// Since it was first limited.
     pub fn packets_of(&self, node: NodeId) -> u64 {
         self.links.interfaces.get(&Host::Node(node)).map_or(0, |interface| interface.packets)

@@ -150,9 +150,14 @@ impl World {
             Host::Node(node) => self.accept(node, &packet),
             Host::App(app) => self.is_alive(app),
         };
+        let wait = match (packet.to, &packet.message, packet.lane) {
+            (Host::Node(node), Message::Peer(_), Lane::Work) => self.server(node).peers_wait,
+            _ => 0,
+        };
         // As in TCP, nothing overtakes its own connection's backlog.
         match self.links.turns.get(&(packet.from, packet.to, packet.lane)) {
             _ if !listening => {}
+            _ if wait > 0 => self.queue.push(self.now + wait, Event::Read(Box::new(packet))),
             Some(&turn) if turn >= self.now => self.queue.push(turn, Event::Read(Box::new(packet))),
             _ => self.hand_to_process(packet),
         }

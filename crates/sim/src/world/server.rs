@@ -44,6 +44,8 @@ pub(super) struct Server {
     pub stalls: u32,
     /// How long it tells its admission control that calls wait.
     pub call_wait: Micros,
+    /// How long other nodes' work lies in its sockets.
+    pub peers_wait: Micros,
     pub syncing: bool,
     /// A sync that has ended, and that the node has not heard of.
     pub synced: Option<u64>,
@@ -124,6 +126,7 @@ impl World {
             cold_rows: Vec::new(),
             stalls: 0,
             call_wait: 0,
+            peers_wait: 0,
             syncing: false,
             synced: None,
             mending: 0,
