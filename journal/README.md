@@ -211,6 +211,7 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 - [sure-cases-in-chaos](sure-cases-in-chaos.md): Tests that failed by chance.
 - [review-findings](review-findings.md): What readings of the code found.
 - [final-check](final-check.md): Recorded checks of each promise, made from the manual alone.
+- [final-check-of-0.5](final-check-of-0.5.md): The same for the build of 0.5.0, with Go and Java checkouts.
 - [bench-design](bench-design.md): The benchmark audits a run without collecting its records.
 - [manual](manual.md): What the manual says, and what it leaves to the code.
 
