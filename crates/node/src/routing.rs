@@ -116,6 +116,7 @@ impl Node {
     }
 
     /// Called with every heartbeat. A delay that neither node accounts for is the link's, and another way may be quicker.
+    /// So may a silence be. A slow link counts as down only after a second, which a handoff cannot spare.
     pub(super) fn review_lags(&mut self) {
         let Io { id, now, map, transport, admission, routing, .. } = &self.io;
         if *now < routing.next_review || !self.replicas.values().any(|it| it.raft.is_leader()) {
@@ -123,7 +124,9 @@ impl Node {
         }
         let lags = |leader: NodeId| {
             let delay = || Some(transport.delay_of(*now, leader)).filter(|delay| delay.is_finite());
-            transport.lag_of(*now, leader) >= LAG && delay().is_some_and(|it| it.micros() + admission.delay() >= LAG)
+            transport.lag_of(*now, leader) >= LAG
+                && !transport.may_be_down(*now, leader)
+                && delay().is_some_and(|it| it.micros() + admission.delay() >= LAG)
         };
         let lagging = (0..map.shards.len() as GroupId)
             .filter(|&shard| self.leader_of(shard).is_some_and(|it| it != *id && lags(it)))

@@ -213,7 +213,8 @@ impl Guest {
     }
 
     fn is_question_in_line(&self, now: LeaseTime, lagging: &[GroupId]) -> bool {
-        self.asked_at.is_some_and(|at| now < at + MOST_LAG_MS) && lagging.binary_search(&self.txn.primary).is_ok()
+        let is_awaited = self.is_unanswered && self.asked_at.is_some_and(|at| now < at + MOST_LAG_MS);
+        is_awaited && lagging.binary_search(&self.txn.primary).is_ok()
     }
 
     /// Takes word, as of `then`, that its lease lasts until `end`. Nothing else puts a question off. Returns whether this has.

@@ -57,19 +57,17 @@ fn a_verdict_goes_round_an_earlier_cut_in_time_although_either_shard_is_behind()
     hands_on_through_cuts("backlog of 300ms at order", &[30, 39]);
 }
 
-/// This and the next two are an open bug: journal/bugs/handoff-on-nodes-that-are-behind.md.
 #[test]
-#[should_panic(expected = "the handoff is late")]
 fn a_verdict_goes_round_a_cut_in_time_although_the_rows_shard_is_behind() {
     hands_on_through_cuts("backlog of 300ms at seat", &[41, 45, 47, 49]);
 }
 
 #[test]
-#[should_panic(expected = "the handoff is late")]
 fn a_verdict_goes_round_a_cut_in_time_although_the_primary_is_behind() {
     hands_on_through_cuts("backlog of 300ms at order", &[45, 49, 53, 55]);
 }
 
+/// An open bug: journal/bugs/handoff-on-nodes-that-are-behind.md.
 #[test]
 #[should_panic(expected = "the handoff is late")]
 fn a_handoff_is_on_time_although_a_primary_that_is_behind_loses_its_leader() {

@@ -133,6 +133,10 @@ impl Transport {
         links.age(now, stamps)
     }
 
+    pub fn may_be_down(&self, now: u64, peer: NodeId) -> bool {
+        self.channels.get(&self.own).is_some_and(|channel| channel.links.may_be_down(now, peer))
+    }
+
     /// The peer's own account of how slow it is. The longest there is while its link is down.
     pub fn delay_of(&self, now: u64, peer: NodeId) -> Delay {
         self.channels.get(&self.own).map(|channel| channel.links.delay_of(now, peer)).unwrap_or_default()
