@@ -68,7 +68,7 @@ Each had the workload's cuts, and ran once. It took 464 core-hours.
 | | 20-56 | A zone is cut off for 30 s | A p50 of 76 | **264,988** | 9.9, **26** |
 | | 56-75 | It is back | 66 / 384 | None | 0.3, 8.7 |
 | | 75-115 | Twelve nodes restart in turn | 52 / 384 | None | 0.3, 1.5 |
-| 2. 150,000/s | 0-240 | From 60 shards to 240, of which the last few came after the load | 56 / 473 | **40** | 0.5, 3.8 |
+| 2. 150,000/s | 0-240 | From 60 shards to 240, of which the last 24 came after the load | 56 / 473 | **40** | 0.5, 3.8 |
 | 3. 240 shards, 300,000/s | 0-25 | Calm, just after the splits | 103 / 2,456 | **50,492** | 0.9, 2.7 |
 | | 25-60 | The zone, for 30 s | A p50 of 159 | **530,445** | 7.4, **15** |
 | | 60-80 | It is back | A p50 of 131 | **192,726** | 1.6, 4.7 |
@@ -113,7 +113,7 @@ By [the earlier method](where-the-time-goes.md#method). The limit is a store tha
 - **With a zone away, a shard is as slow as the worse of two machines.** In the first night all refusals for overload came from 4 of the 60 shards. Three had a replica whose host took 1.8 to 2.8 of its four cores.
   One of those had no lasting leader for 22 s, since the starved node won twice and resigned. The fourth refused 72,789 for its leader's link, with little steal and no change of leader, and is not explained.
 - **No spare replica is ready.** A copy from a leader that is already short takes seconds to tens of seconds, and the first night began none. Five replicas, or a learner in each zone, would let a majority pass over one slow machine. I have built neither.
-- **Split shards stay together.** The four quarters of a shard keep its three nodes, so one starved host stops all four. Eight of the third night's nine worst shards were two such families. A new cluster spreads them, and refused nobody in the calm.
+- **Split shards stay together.** The four quarters of a shard keep its three nodes, so one starved host stops all four. Eight of the third night's nine worst shards were two such families. A new cluster spreads them, and refused nobody in the calm, but it also had no holds and less data.
 - **One heir can still take too much.** In the fourth night one node with little steal led the four shards that refused most, and was sending a copy of one.
 
 **What I got wrong.** A third of the fleet refused 4,864 and none, so I expected a small number here. But there are three times as many draws for the worst host, and one bad shard in sixty is on the path of about one checkout in twenty.
