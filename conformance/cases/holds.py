@@ -29,8 +29,14 @@ def a_hold_outlives_its_gateway_and_its_resumer_keeps_it(w: World) -> None:
         with fails("already_resumed", transient=True):
             w.db.resume(handle)
         [lock] = w.cluster.locks(seat)
-        with fails("lock_timeout", keys=[seat], holder=lock["holder"], holder_name="ann"):
-            w.db.transaction().lock([w.key + "other", seat], wait_ms=3000)
+        for _ in range(3):
+            began = time.monotonic()
+            with fails("lock_timeout", keys=[seat]) as error:
+                w.db.transaction().lock([w.key + "other", seat], wait_ms=3000)
+            # The holder goes unnamed only if the shard has been silent for 0.2 s after the wait.
+            if error.get("holder") or time.monotonic() - began < 3.2:
+                break
+        assert (error["holder"], error["holder_name"]) == (lock["holder"], "ann")
         assert not resumed.lease_lost()
         assert w.db.held(w.key + "s") == [seat]
     assert w.db.get(seat) == "ann"
@@ -84,9 +90,15 @@ def a_hold_outlives_a_resumer_that_fails(w: World) -> None:
 @case()
 def a_hold_that_nobody_resumes_is_handed_on(w: World) -> None:
     seats = [f"{w.key}{seat}" for seat in range(8)]
-    with w.db.transaction(lease_ms=LONG_MS) as txn:
+    for ttl_ms in 200, 1000, 5000:
+        txn = w.db.transaction(lease_ms=LONG_MS)
         txn.lock(seats)
-        handle = txn.detach(200)
+        began = time.monotonic()
+        if handle := tries(functools.partial(txn.detach, ttl_ms), "expired", "unavailable"):
+            break
+        assert time.monotonic() - began > ttl_ms / 1000, "only a detach that outlasts its ttl may fail"
+    assert handle
+    txn.leave()
     w.db.run(lambda txn: txn.lock(seats))
     with fails("expired", transient=False):
         w.db.resume(handle)

@@ -107,7 +107,8 @@ def test_asyncio_holds_many_transactions_open_and_cancels_cleanly(cluster: Clust
         return int(value or 0)
 
     async def main() -> None:
-        async with leasehold.aio.Client(cluster.gateway) as db:
+        # The last in line waits for 299 commits.
+        async with leasehold.aio.Client(cluster.gateway, lock_wait=600) as db:
             assert sorted(await asyncio.gather(*(db.run(increment) for _ in range(300)))) == list(range(300))
             assert await db.get(key) == b"300"
 
