@@ -44,7 +44,7 @@ The closed loops ran for 4 s on the disk, under `taskset -c 14-27`, with under a
 ## Plain builds
 
 8f70c728 and 0.4.1, both built with `cargo build --release`, on a second machine. No run lost a lease or had a violation. Only the release's last fix, to [a shard's questions](asking-a-primary.md), came later.
-Steal over a whole turn was 1, 2 and 2 s for 0.4.1, and about 72, 1 and 13 for 8f70c728, whose turns were longer. That favours 0.4.1, but not in the second pair.
+Steal over a whole turn was about 2, 2 and 3 s for 0.4.1, and 72, 3 and 14 for 8f70c728, whose turns were longer. That favours 0.4.1, but not in the second pair.
 
 The nights with faults are those of [stragglers-against-0.4.1](stragglers-against-0.4.1.md#with-faults), which explains the columns. The night with only the lost zone was skipped for time.
 
@@ -97,7 +97,7 @@ Each of these ran once, on 8f70c728 alone:
 | `storm` | Free after 5,070 ms, with one transaction and with 5,000 | 40,928, 8.9 ms, or 0.88 times the usual p99 |
 | `heartbeats --warm-up 10 --secs 15`, whose holders share the nodes' cores | No lease lost | 36,952, 12.9 ms: 0.90 and 1.40 times the usual |
 | `zombie` | No zombie commit | 49,837, 7.5 ms |
-| `handoff` with every case, in memory on another machine, at a load of about 70 on 32 cores | 5,008 ms for a cut holder, and at most 5,849 in 16 trials with failing leaders. It counted 113,766 attempts refused as `leader_link`, which I did not look into | |
+| `handoff` with every case, in memory on another machine, at a load of about 70 on 32 cores | 5,008 ms for a cut holder, and at most 5,849 in 16 trials with failing leaders. It missed its target for `hot_row_rate_ratio`, and counted 113,766 attempts refused as `leader_link`. I looked into neither | |
 
 ## Every other call
 
