@@ -1,7 +1,7 @@
 # The final check of 0.5.0
 
-**On 8f70c728, the release's build, the check found no lost commit, wrong read, zombie commit, late handoff or fault in the feed.**
-Six live holders lost their leases, each when three or more machines booted at once, which the manual allows.
+**On 8f70c728 the check found no lost commit, wrong read, zombie commit, late handoff or fault in the feed.**
+Six live holders lost their leases, each when three or more machines booted at once, which the manual allows. [A shorter repeat](#the-repeat-on-deb4108e) after the last fix found none either.
 
 The tester is a model that wrote none of the product, and the verdicts on the [alarms](#alarms) are model-labelled. It read the manual and the changes since 4b92809c.
 It then ran the unchanged programs as processes on one shared machine, each in its own network namespace, with their disks in memory. The recorders and checkers share nothing
@@ -74,11 +74,43 @@ None was a broken promise. The first two are from 13 rehearsals on 4c76cb8f.
 | 496 scans are refused as `invalid` during the upgrade | The new Python package called a gateway of 0.4.1. They end with that gateway. The manual upgrades the packages last. |
 | One of six puts fails just as both nodes start, twice | All six were over within 0.7 s of the start, far short of their timeout, so it probably began before either node listened. Its message was not kept. |
 
-Two tests were changed after their alarms, and no second reader has checked either change. The partition now keeps the meta group's majority with the replica that returns.
+Two tests were changed after their alarms, and [a second reader](#the-two-changed-tests) has checked both. The partition now keeps the meta group's majority with the replica that returns.
 The puts now wait until both nodes listen, and none failed in the 63 clusters since.
 
 The first alarm is worth knowing: **a shard can stay down for a whole partition although two of its replicas reach each other, and clients reach every node.**
 In one of those partitions the meta group also replaced a shard's new leader as a "slow" follower, apparently on the deposed leader's word. That cost a copy and no answer.
+
+## The repeat on deb4108e
+
+One fix followed, on [when a shard repeats its question](bugs/handoff-on-nodes-that-are-behind.md). A second model, which wrote neither the product nor the tests, repeated the check on that build with the same scripts.
+**It found no broken promise.** Three runs at a time shared eight cores.
+
+| Test | Faults | Checks |
+|---|---|---|
+| Checkouts: 8 runs, 18 minutes together | 106 episodes: storms under partitions, a node that keeps pausing, a silent last follower, a lost zone beside a slow node, and late answers. Victims were silenced 390 times | 99,558 commits (P1, P2), 356,251 rows read (P3), 18,948 handoffs (P4), 12,752 live holders (P5), 27,276 zombies (P6), 1,752 resumes, 1,441 lapses, 384,326 commits in the feed |
+| Mixed transactions: 2 runs, 5 minutes together | 178 faults and 33 splits, with TLS | 52,540 commits |
+| Stops | An old disk in 6 clusters, and stops in random orders in 16 | No acknowledged row was read as absent |
+
+The latest handoff came 1.40 s after its lease, in a storm on 96 shards. Another 942 fell beside a time without a majority, and each came within 4 s of that time's end, or of its lease's. The checker again named all seven falsifications.
+
+| Alarm | Cause |
+|---|---|
+| `a live holder loses its lease`, 15 times, and `a live resumer loses its turn`, once | The checker puts each beside three or more machines that booted at once, as the manual allows. It prints only the first of each kind, and in both of those all five had booted. |
+| `a transaction without a start timestamp conflicts`, 16 times | The Python load's, as [above](#mixed-transactions). |
+| `two do not serve`, in 2 of 7 clusters | The first form of the test of stops, run on purpose: see below. |
+
+The upgrade from 0.4.1 under load, the 100,000 holds and the feed's pace were not repeated. No run shows the fix's gain, which only the simulator has measured.
+
+### The two changed tests
+
+Both first forms were wrong, and neither second form was quite as strict. So each now has a third form, which passes.
+
+| | The partition | The puts after stops |
+|---|---|---|
+| Why the first form was wrong | It demanded P4 of a shard whose replica returns after a second of silence, and reaches neither the other peer nor the meta group. [The fault model](../docs/promises.md#the-fault-model) says that it does not count yet | With its message kept, each of three failed puts said `cannot reach a cluster`, with `Connection refused` from all three nodes. Nothing is promised while no node listens |
+| What the second form lost | It leaves those partitions out, although the other promises hold in them, and so does P4 after a shorter silence | Its 8 s begin later, its wait has no limit, and no put meets a node that has yet to listen |
+| The third form | It keeps them all. It excuses only late handoffs, and only if the replica was away for a second and the meta group's majority is across the cut | It does not wait. A put is repeated only if all three nodes refused the connection, within the same 8 s |
+| Its result | 14 partitions, of which 6 were excused, and 3 more cut off the meta group after a shorter silence. Excused handoffs came up to 5.3 s after the lease, and the rest within 0.62 s | 9 clusters, with the seeds of both failures. No put failed or needed a repeat |
 
 ## Not run
 
