@@ -112,6 +112,19 @@ Both first forms were wrong, and neither second form was quite as strict. So eac
 | The third form | It keeps them all. It excuses only late handoffs, and only if the replica was away for a second and the meta group's majority is across the cut | It does not wait. A put is repeated only if all three nodes refused the connection, within the same 8 s |
 | Its result | 14 partitions, of which 6 were excused, and 3 more cut off the meta group after a shorter silence. Excused handoffs came up to 5.3 s after the lease, and the rest within 0.62 s | 9 clusters, with the seeds of both failures. No put failed or needed a repeat |
 
+## The other checks
+
+The builders ran these on deb4108e, beside other work on a busy machine.
+
+| Check | Result |
+|---|---|
+| The 237 scripts of earlier bugs | 235 hold. A hot row still commits too slowly after a burst on busy cores: 345 a second, where its script wants 600. The other script lacks the cluster's new name after an unsafe recovery, which `under_the_new_name_…` tests in its place |
+| The upgrade from the real 0.4.1, with its folders, backups, `chaos` and clients | Passed |
+| `cargo run --release -- demo` on a fresh clone | The books balance |
+| New seeds | [Their own page](bugs/seeds-that-fail.md) |
+
+On 8f70c728 a third script failed once, with 14 elections as a paused backup caught up, while two builds ran at a load of 100. With priority on eight cores it passed twice, at the same rates as 4b92809c, and it passed in the run above.
+
 ## Not run
 
 - Real disks: no slow or full one, and no power cut that loses unsynced writes.
