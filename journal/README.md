@@ -250,6 +250,7 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 - [a-thousand-machines](a-thousand-machines.md): 1,005 nodes on 471 machines, where the nodes held and the clients collapsed.
 - [violations-without-a-text](bugs/violations-without-a-text.md): Two overloaded nights whose audits failed, and repeats that found lost leases and late locks, but no wrong row.
 - [eight-client-tests-on-a-starved-machine](bugs/eight-client-tests-on-a-starved-machine.md): The speed that each assumed, and the five that still do.
+- [seven-tests-that-assumed-a-speed](bugs/seven-tests-that-assumed-a-speed.md): How each was mended, and why it is as strict.
 - [roofline](roofline.md): A transaction's processor time, its floor, and what each small change gained.
 - [fewer-packets](fewer-packets.md): A transaction's packets by kind, and why none of the cuts was kept.
 - [protocol-prototypes](protocol-prototypes.md): Five prototypes that remove work from the protocol, none of which saved processor time.

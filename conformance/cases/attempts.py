@@ -181,6 +181,8 @@ def after_a_conflict_the_contested_row_is_locked_before_the_work_runs(w: World) 
             raise outage()
         txn.put(w.key, str(count + 1))
 
+    # A new leader knows of no prelock, and one node never has another.
+    w.use_own_cluster("--shards", "4")
     attempts = list[object]()
     w.db.run(work)
     assert (len(attempts), w.db.get(w.key)) == (3, "11")

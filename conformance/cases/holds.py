@@ -150,9 +150,10 @@ def a_first_detach_whose_handle_is_lost_leaves_no_hold(w: World, locks: bool) ->
     assert w.db.transaction().lock([w.key, w.key + "more"]) == [None, None]
 
 
-@case(lost=["requests", "replies"])
+@case(slow=True, lost=["requests", "replies"])
 def a_second_detach_whose_answer_is_lost_leaves_one_handle_that_works(w: World, lost: str) -> None:
-    handle, webhook = paid_hold(w), w.client(way := w.proxy(), w.proxy(), timeout_ms=2000)
+    """The timeout is the lease, so the client gives up its gateway just as that gives up the client."""
+    handle, webhook = paid_hold(w, 10_000), w.client(way := w.proxy(), w.proxy(), timeout_ms=10_000)
     with fails("unavailable") if lost == "requests" else contextlib.nullcontext(), webhook.resume(handle) as txn:
         txn.put(w.key, "checked")
         way.cut(lost)

@@ -69,11 +69,23 @@ def a_paused_holder_gets_no_second_lease_when_its_gateway_dies(w: World) -> None
 
 @case(slow=True)
 def a_holder_that_pauses_for_less_than_its_lease_keeps_its_lock(w: World) -> None:
-    with holder(w, lease_ms=6000) as txn:
-        txn.driver.process.send_signal(signal.SIGSTOP)
+    db = w.another_driver().connect([w.cluster.gateway], lease_ms=6000)
+    # A process's first transaction can take seconds, in which it echoes nothing.
+    db.run(lambda txn: txn.lock([w.key]))
+    while True:
+        began, txn = time.monotonic(), db.transaction()
+        txn.lock([w.key])
+        txn.put(w.key, "victim")
+        db.driver.process.send_signal(signal.SIGSTOP)
         time.sleep(4.5)
-        txn.driver.process.send_signal(signal.SIGCONT)
-        time.sleep(2.5)
+        db.driver.process.send_signal(signal.SIGCONT)
+        db.driver.call(None, "sleep", for_ms=0)
+        if time.monotonic() - began < 5.5:
+            break
+        # A busy machine has stretched the pause to about a lease, so it shows nothing.
+        txn.rollback()
+    time.sleep(2.5)
+    txn.leave()
     assert w.db.get(w.key) == "victim"
 
 

@@ -86,6 +86,13 @@ def mistakes_are_named(w: World) -> None:
             w.client(address)
 
 
+@case(slow=True)
+def a_mistake_is_named_although_finding_it_takes_seconds(w: World) -> None:
+    (way := Proxy(w.cluster.endpoints.split(",")[0])).greeting_seconds = 4
+    with fails("unavailable", saying="node's port", transient=False):
+        w.client(way, timeout_ms=60_000).get("seat")
+
+
 @case()
 def a_certificates_limits_hold(w: World) -> None:
     cluster = Secured(w, ours := certs(w.folder / "ours", *HOSTS))

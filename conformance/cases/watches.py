@@ -197,7 +197,8 @@ def watches_that_open_together_share_their_calls_and_cost_no_lease(w: World) -> 
     w.use_own_cluster("--shards", str(shards))
     gateway, [link] = w.gateway_with_links()
     seat_maps = w.client(way := Proxy(gateway.address), timeout_ms=60_000)
-    with w.client(gateway).transaction() as txn:
+    # A busy machine can stop the process that opens them for a lease. So that is judged by its processor time.
+    with w.another_driver().connect([gateway.address], lease_ms=5000).transaction() as txn:
         txn.lock(["order"])
         txn.put("order", "paid")
         before = link.bytes_read["requests"]
@@ -207,6 +208,7 @@ def watches_that_open_together_share_their_calls_and_cost_no_lease(w: World) -> 
         way.heal()
         opened = [watch() for watch in opening]
         assert link.bytes_read["requests"] - before < watches * shards * least_call_bytes
+        assert w.driver.busiest_thread_seconds() < 5
     w.db.run(lambda txn: txn.put_all([(f"seat/{{{show}}}/1", str(show)) for show in range(watches)]))
     assert [watch.values(1) for watch in opened] == [[str(show)] for show in range(watches)]
 

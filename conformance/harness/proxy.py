@@ -27,6 +27,8 @@ class Proxy:
         self.refuses = False
         self.bytes_per_second: dict[str, int] = {}
         """Of each connection's `requests` or `replies`."""
+        self.greeting_seconds = 0.0
+        """How long each new connection's first reply is held."""
         self.requests, self.replies = threading.Event(), threading.Event()
         """Traffic passes while these are set."""
         self.bytes_read = {"requests": 0, "replies": 0}
@@ -115,6 +117,7 @@ class Proxy:
             if direction in self.bytes_per_second:
                 # A real link does not queue megabytes.
                 source.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 65536)
+            time.sleep(self.greeting_seconds if direction == "replies" else 0)
             while data := source.recv(65536):
                 self.bytes_read[direction] += len(data)
                 if self.deafens_at and self.deafens_at in data:

@@ -3,11 +3,13 @@
 import contextlib
 import itertools
 import json
+import os
 import queue
 import re
 import threading
 import time
 from collections.abc import Callable, Iterator, Mapping, Sequence
+from pathlib import Path
 from typing import Any, Self, TypeVar
 
 from harness.servers import Process, read_line
@@ -88,6 +90,14 @@ class Driver:
 
     def call(self, on: str | None, call: str, **arguments: object) -> Any:
         return _result(self.send(on, call, **arguments).get())
+
+    def busiest_thread_seconds(self) -> float:
+        """The most processor time that any of its threads has used."""
+        ticks = []
+        for thread in Path(f"/proc/{self.process.pid}/task").iterdir():
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                ticks.append(sum(map(int, (thread / "stat").read_text().rpartition(")")[2].split()[11:13])))
+        return max(ticks) / os.sysconf("SC_CLK_TCK")
 
     def _read(self) -> None:
         for line in self.process.stdout or ():

@@ -70,7 +70,7 @@ func Open(gateways string, options ...ClientOption) (*Client, error) {
 			return nil, err
 		}
 	}
-	endpoints, err := endpointsOf(cmp.Or(gateways, os.Getenv("LEASEHOLD_GATEWAY"), "127.0.0.1:7500"), folder, duration(own.leaseMs))
+	endpoints, err := endpointsOf(cmp.Or(gateways, os.Getenv("LEASEHOLD_GATEWAY"), "127.0.0.1:7500"), folder, duration(own.leaseMs), own.timeout)
 	if err != nil {
 		return nil, err
 	}

@@ -27,18 +27,22 @@ type endpoint struct {
 	address, host, port string
 	tls                 *tlsFolder
 	backoff             time.Duration
+	// probe is how long a diagnosis may take: this gateway's share of the timeout.
+	probe time.Duration
 }
 
 // endpointsOf returns them in random order.
-func endpointsOf(list string, folder *tlsFolder, lease time.Duration) (endpoints []*endpoint, _ error) {
-	for _, address := range strings.FieldsFunc(list, func(r rune) bool { return r == ',' || unicode.IsSpace(r) }) {
+func endpointsOf(list string, folder *tlsFolder, lease, timeout time.Duration) (endpoints []*endpoint, _ error) {
+	listed := strings.FieldsFunc(list, func(r rune) bool { return r == ',' || unicode.IsSpace(r) })
+	for _, address := range listed {
 		host, port, err := net.SplitHostPort(address)
 		number, badPort := strconv.ParseUint(port, 10, 16)
 		if err != nil || badPort != nil || number == 0 || host == "" || strings.Contains(host, "/") {
 			return nil, invalid("a gateway's address must be like host:7500 or [::1]:7500, not %q", address)
 		}
+		probe := max(timeout/time.Duration(len(listed)), 3*time.Second)
 		// With no route, Linux gives up after 15 tries, so those must outlast the lease.
-		endpoints = append(endpoints, &endpoint{address, host, port, folder, max(lease/8, time.Second)})
+		endpoints = append(endpoints, &endpoint{address, host, port, folder, max(lease/8, time.Second), probe})
 	}
 	if len(endpoints) == 0 {
 		return nil, invalid("a gateway's address is missing")
@@ -111,7 +115,7 @@ func (e *endpoint) dialTCP(ctx context.Context) (net.Conn, error) {
 // It returns nothing if the trouble may pass.
 func (e *endpoint) diagnose() string {
 	const preface, settingsFrame = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\x00\x00\x00\x04\x00\x00\x00\x00\x00", 4
-	ctx, cancel := context.WithTimeout(context.Background(), 3*time.Second)
+	ctx, cancel := context.WithTimeout(context.Background(), e.probe)
 	defer cancel()
 	answer, size := make([]byte, 256), 0
 	conn, err := e.dial(ctx, "")

@@ -11,7 +11,7 @@ import (
 )
 
 func TestTCPIsToldToResendSoonAndNotToGiveUp(t *testing.T) {
-	endpoints, err := endpointsOf(os.Getenv("LEASEHOLD_GATEWAY"), nil, 12*time.Second)
+	endpoints, err := endpointsOf(os.Getenv("LEASEHOLD_GATEWAY"), nil, 12*time.Second, time.Second)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -1,7 +1,7 @@
 # Eight client tests failed on a starved machine
 
 They failed in one CI run of 0fed8865, at a load average of about 200 on 32 cores. None shows a broken promise, and no client or server was changed.
-Three tests no longer assume a speed. Five still do, and can fail again under such a load. [Four others](client-tests-on-a-starved-machine.md) had failed like this before.
+Three tests no longer assume a speed. The other five were [mended later](seven-tests-that-assumed-a-speed.md). [Four others](client-tests-on-a-starved-machine.md) had failed like this before.
 
 "Repeated" means that a delay or a fault put in on purpose gave the same failure on 8f70c728, through the Go driver or in pytest. That shows a sufficient cause, but not that it was the one in CI.
 

@@ -138,9 +138,14 @@ def signal_handlers() -> None:
     """The handler runs at any step of the call that it interrupts."""
 
     def handle(*_: object) -> None:
-        handled.append(db.get(key))
-        if len(handled) < 200:
-            signal.setitimer(signal.ITIMER_REAL, random.uniform(1e-5, 1e-3))
+        # A hang is a minute without a call. All 400 together may take longer on a busy machine.
+        faulthandler.dump_traceback_later(60, exit=True)
+        try:
+            handled.append(db.get(key))
+        finally:
+            # In a finalizer, Python prints this handler's error and goes on.
+            if len(handled) < 200:
+                signal.setitimer(signal.ITIMER_REAL, random.uniform(1e-5, 1e-3))
 
     handled: list[object] = []
     with leasehold.Client(gateway) as db:

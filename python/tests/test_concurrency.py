@@ -22,7 +22,7 @@ def host(name: str, cluster: Cluster, key: str) -> list[str]:
     argv = [sys.executable, str(Path(__file__).with_name("hosts.py")), name, cluster.gateway, key]
     with subprocess.Popen(argv, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as process:
         try:
-            said, complaints = process.communicate(timeout=60)
+            said, complaints = process.communicate(timeout=600 if name == "signal_handlers" else 60)
         except subprocess.TimeoutExpired as late:
             process.send_signal(signal.SIGUSR1)
             with pytest.raises(subprocess.TimeoutExpired) as stacks:

@@ -56,17 +56,19 @@ def test_new_transactions_leave_a_silent_connection_and_open_ones_finish_on_it(c
     with Proxy(cluster.gateway) as proxy, leasehold.Client(proxy.address, lease=60, timeout=2) as db:
         with db.transaction() as old:
             old.lock([key])
+            due = time.monotonic() + 2
             proxy.stick()
             with pytest.raises(leasehold.Unavailable, match="silent"):
                 db.get(key)
             assert db.get(key) is None
             proxy.heal()
             old.put(key, "kept")
+        late = time.monotonic() - due
         # gRPC keeps a closed channel's socket until its calls have been collected.
         del old
-        # The session may have dialled too, just before the timeout.
         eventually(lambda: (gc.collect(), proxy.ended)[1] == proxy.accepted - 1 > 0)
-        assert proxy.accepted <= 3
+        # The session may have dialled too, just before the timeout, and does so four times a second until it is heard.
+        assert proxy.accepted <= 3 + int(4 * late)
         assert db.get(key) == b"kept"
 
 

@@ -97,11 +97,13 @@ export class Client {
   constructor(gateways?: string | readonly string[], options: ClientOptions = {}) {
     checkOptions(options, [...SETTINGS, "timeoutMs", "tls"]);
     const { timeoutMs = 10_000, tls, ...settings } = options;
+    const timeout = milliseconds("timeoutMs", timeoutMs, 1);
     const endpoints = endpointsOf(
       gateways ?? (process.env.LEASEHOLD_GATEWAY || "127.0.0.1:7500"),
       text("tls", tls ?? "") || process.env.LEASEHOLD_TLS,
+      timeout,
     );
-    this.#gateways = new Gateways(endpoints, milliseconds("timeoutMs", timeoutMs, 1));
+    this.#gateways = new Gateways(endpoints, timeout);
     this.#settings = settings;
     this.#optionsOf({});
   }

@@ -40,6 +40,8 @@ export interface Endpoint {
   host: string;
   port: number;
   tls: TlsFolder | undefined;
+  /** How long a diagnosis may take: this gateway's share of the timeout. */
+  probeMs: number;
 }
 
 export class Connection {

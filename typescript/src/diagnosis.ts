@@ -6,19 +6,18 @@ import * as tls from "node:tls";
 import type { Endpoint } from "./connection.js";
 import { Countdown } from "./time.js";
 
-const PATIENCE_MS = 3000;
 const HTTP2_PREFACE = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\x04\0\0\0\0\0";
 const SETTINGS_FRAME = 4;
 const TLS_ALERT = Buffer.of(0x15, 3);
 const NOT_A_GATEWAY = "Give the address of `leasehold gateway`, whose default port is 7500";
 
 /** Gives nothing if the trouble may pass. */
-export async function diagnose({ host, port, tls: folder }: Endpoint): Promise<string | undefined> {
+export async function diagnose({ host, port, tls: folder, probeMs }: Endpoint): Promise<string | undefined> {
   const servername = net.isIP(host) ? undefined : host;
   const socket = folder
     ? tls.connect({ host, port, servername, ALPNProtocols: ["h2"], ...folder.optionsFor(host) })
     : net.connect({ host, port });
-  const patience = new Countdown(PATIENCE_MS, () => socket.destroy());
+  const patience = new Countdown(probeMs, () => socket.destroy());
   try {
     socket.on("error", () => undefined);
     socket.on(folder ? "secureConnect" : "connect", () => socket.write(HTTP2_PREFACE));

@@ -25,17 +25,18 @@ export interface Question<Answer> {
 }
 
 /** In random order. */
-export function endpointsOf(addresses: unknown, folder: string | undefined): Endpoint[] {
+export function endpointsOf(addresses: unknown, folder: string | undefined, timeoutMs: number): Endpoint[] {
   const tls = folder ? new TlsFolder(folder) : undefined;
   const listed = [addresses].flat().flatMap((one) => text("a gateway's address", one).match(/[^\s,]+/g) ?? []);
   if (listed.length === 0) throw new Invalid("a gateway's address is missing");
   const endpoints: Endpoint[] = [];
+  const probeMs = Math.max(timeoutMs / listed.length, 3000);
   for (const address of listed) {
     const [, ipv6, name, port] = /^(?:\[([^\]]+)\]|([^:/[\]]+)):(\d+)$/.exec(address) ?? [];
     const host = ipv6 ?? name;
     if (!host || !(Number(port) > 0 && Number(port) < 2 ** 16))
       refuse("a gateway's address", "like host:7500 or [::1]:7500", address);
-    endpoints.splice(randomInt(endpoints.length + 1), 0, { address, host, port: Number(port), tls });
+    endpoints.splice(randomInt(endpoints.length + 1), 0, { address, host, port: Number(port), tls, probeMs });
   }
   return endpoints;
 }

@@ -35,7 +35,8 @@ _OPTIONS: list[tuple[str, int | str]] = [
     ("grpc.enable_http_proxy", 0),
     ("grpc.service_config_disable_resolution", 1),
 ]
-_DIAGNOSIS_SECONDS = 3.0
+_DIAGNOSIS_SECONDS = 20.0
+"""As long as gRPC gives a dial. A call waits only for its gateway's share of the timeout."""
 _REVIEW_SECONDS = 1.0
 _CROWD = 64
 """Proxies allow 100 streams on a connection, and gRPC makes any more wait."""

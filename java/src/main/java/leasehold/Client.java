@@ -120,7 +120,7 @@ public final class Client implements AutoCloseable {
     private Client(Builder settings) {
         TlsFolder tls = settings.tls.isEmpty() ? null : new TlsFolder(Path.of(settings.tls));
         defaults = settings.defaults;
-        var endpoints = Endpoint.listOf(settings.gateways, tls, defaults.set.getLeaseMs());
+        var endpoints = Endpoint.listOf(settings.gateways, tls, defaults.set.getLeaseMs(), settings.timeoutMs);
         calls = new Pool(endpoints, settings.timeoutMs);
         feeds = new Pool(endpoints, settings.timeoutMs);
         if (tls != null) follow(tls);

@@ -208,7 +208,7 @@ final class Connection {
 
     private String diagnose() {
         if (!isDiagnosing.getAndSet(true)) Threads.BACKGROUND.execute(() -> diagnosis.complete(endpoint.diagnose()));
-        new Countdown(Endpoint.PATIENCE_MS).await(diagnosis);
+        new Countdown(endpoint.probeMs).await(diagnosis);
         return diagnosis.getNow("");
     }
 

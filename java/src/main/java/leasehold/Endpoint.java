@@ -27,17 +27,20 @@ final class Endpoint {
     private static final String NOT_A_GATEWAY = "Give the address of `leasehold gateway`, whose default port is 7500";
     private static final String PREFACE = "PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n\0\0\0\4\0\0\0\0\0";
     private static final int SETTINGS_FRAME = 4;
-    static final int PATIENCE_MS = 3000;
+    private static final int LEAST_PROBE_MS = 3000;
 
     final String address;
     /** Or {@code null}. */
     final TlsFolder tls;
 
     final int backoffMs;
+    /** How long a diagnosis may take: this gateway's share of the timeout. */
+    final int probeMs;
+
     private final String host;
     private final int port;
 
-    private Endpoint(String address, TlsFolder tls, int leaseMs) {
+    private Endpoint(String address, TlsFolder tls, int leaseMs, long shareMs) {
         Matcher parts = ADDRESS.matcher(address);
         port = parts.matches() ? Integer.parseInt(parts.group(3)) : 0;
         if (port == 0 || port > 0xffff || !isUri(address)) {
@@ -49,15 +52,14 @@ final class Endpoint {
         host = parts.group(parts.group(1) == null ? 2 : 1);
         // With no route, Linux gives up after 15 tries, so those must outlast the lease.
         backoffMs = Math.max(leaseMs / 8, 1000);
+        probeMs = (int) Math.min(Math.max(shareMs, LEAST_PROBE_MS), Integer.MAX_VALUE);
     }
 
     /** In random order. */
-    static List<Endpoint> listOf(String addresses, TlsFolder tls, int leaseMs) {
+    static List<Endpoint> listOf(String addresses, TlsFolder tls, int leaseMs, long timeoutMs) {
+        var listed = Pattern.compile("[^\\s,]+").matcher(addresses).results().toList();
         List<Endpoint> all = new ArrayList<>();
-        Pattern.compile("[^\\s,]+")
-                .matcher(addresses)
-                .results()
-                .forEach(one -> all.add(new Endpoint(one.group(), tls, leaseMs)));
+        listed.forEach(one -> all.add(new Endpoint(one.group(), tls, leaseMs, timeoutMs / listed.size())));
         if (all.isEmpty()) throw new Invalid("a gateway's address is missing");
         Collections.shuffle(all);
         return all;
@@ -81,8 +83,8 @@ final class Endpoint {
     String diagnose() {
         String answer;
         try (Socket plain = new ProbeSocket()) {
-            plain.connect(new InetSocketAddress(host, port), PATIENCE_MS);
-            plain.setSoTimeout(PATIENCE_MS);
+            plain.connect(new InetSocketAddress(host, port), probeMs);
+            plain.setSoTimeout(probeMs);
             answer = greet(tls == null ? plain : secure(plain));
         } catch (IOException | GeneralSecurityException e) {
             String why = String.valueOf(e.getMessage());
