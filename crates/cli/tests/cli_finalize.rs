@@ -187,20 +187,6 @@ fn finalize_gives_old_clients_time_to_dial_nodes_that_have_restarted() {
     connect_as_old(&site);
 }
 
-#[test]
-fn a_client_that_has_been_idle_since_before_finalize_can_publish_find_and_count() {
-    let site = unfinalized();
-    let lines = ["available left", "find-hold seat", "detach 5m publish seat held"];
-    let mut shells = lines.map(|_| site.shell(&["--commit-despite-errors"]));
-    for (shell, line) in shells.iter_mut().zip(lines) {
-        shell.ok(&["begin"]);
-        assert!(shell.ask(line)["error"].as_str().unwrap().contains("finalize"), "{line}");
-        shell.ok(&["rollback", "begin"]);
-    }
-    site.ok(&["finalize", "--ignore-silent-clients"]);
-    shells.iter_mut().zip(lines).for_each(|(shell, line)| _ = shell.ok(&[line]));
-}
-
 /// The node is killed between the command's checks and its request.
 #[test]
 fn finalize_does_not_succeed_before_every_replica_has_heard_its_peers() {

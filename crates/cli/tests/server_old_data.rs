@@ -142,7 +142,7 @@ async fn folders_of_format_3_keep_their_feed_and_give_back_what_was_held() {
     for name in ["checkpointed", "logged"] {
         let handle = saved(&format!("{name}.handle")).trim().parse().unwrap();
         let error = db.resume(handle).await.err().unwrap();
-        assert!(error.to_string().contains("lease"), "{error}");
+        assert!(error.to_string().contains("restarted together"), "{error}");
     }
     let mut rival = db.begin().await.unwrap();
     rival.lock(["{B}/checkpointed", "{C}/checkpointed", "{B}/logged", "{C}/logged"]).await.unwrap();

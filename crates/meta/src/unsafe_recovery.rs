@@ -72,9 +72,7 @@ pub fn list(map: &mut ClusterMap, recovered: Recovered, last: u64) {
 
 /// Once the unsafe recovery of this term has ended. Any sooner, an old map would beat the survivors' newer one.
 pub fn leap(map: &mut ClusterMap, term: u64, kind: RecoveryKind) {
-    if map.has(8) {
-        map.recoveries.0.push(Recovered { group: META, term, kind });
-    }
+    map.recoveries.0.push(Recovered { group: META, term, kind });
     map.epoch = (map.epoch + LEAP_EPOCHS).max(term / 1_000);
     map.last_node = (map.last_node + LEAP_NODES).max(term / 1_000_000);
 }

@@ -312,7 +312,7 @@ impl Node {
     }
 
     fn save(&mut self) -> u64 {
-        let folder = Since(self.io.map.has(8).then_some(self.folder));
+        let folder = Since(Some(self.folder));
         let record =
             NodeRecord { id: self.io.id, map: (*self.io.map).clone(), founding: self.io.founding.clone(), folder };
         self.io.wal.add(Change::Node(record::encode(&record).into()))

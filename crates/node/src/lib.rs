@@ -184,7 +184,7 @@ impl Node {
 
     /// Of this reactor alone.
     pub fn status(&self) -> NodeStatus {
-        let distances = self.io.transport.distances.measured().filter(|_| self.io.map.has(8));
+        let distances = self.io.transport.distances.measured();
         let misplaced = self.io.lead_zones.misplaced(self.io.now).filter(|&group| self.leads(group));
         NodeStatus {
             cluster: self.io.map.cluster,

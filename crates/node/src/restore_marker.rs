@@ -22,11 +22,11 @@ pub(super) struct RestoreMarker(Arc<Mutex<OldRestore>>);
 
 impl RestoreMarker {
     pub fn old_restore(&self, map: &ClusterMap) -> OldRestore {
-        if map.has(8) { OldRestore::None } else { *self.0.lock().unwrap() }
+        // `has` says what the nodes may write, and this is about what an earlier release may have left.
+        if map.format >= 8 { OldRestore::None } else { *self.0.lock().unwrap() }
     }
 
     pub fn hear_of_founding(&self, first: &ClusterMap) {
-        // `has` says what the nodes may write, and this is about what an earlier release may have left.
         if first.format >= CLOSES_SHARDS {
             *self.0.lock().unwrap() = OldRestore::None;
         }

@@ -37,7 +37,7 @@ impl Node {
             let calls_per_sec = state.machine.shard()?.load()?.calls_per_sec as u32;
             let last = replica.raft.last_follower(now).filter(|_| is_slow);
             let starved = replica.raft.one_of_two_starved(now).filter(|_| calls_per_sec >= BUSY);
-            let held_up_by = Since(last.or(starved).filter(|_| self.io.map.has(8)));
+            let held_up_by = Since(last.or(starved));
             Some((shard, Weight { bytes: state.store.scrub().total_bytes, calls_per_sec, held_up_by }))
         }));
         let io = &mut self.io;

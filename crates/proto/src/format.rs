@@ -20,7 +20,7 @@ pub const FIRST: Format = 6;
 pub const OLDEST: Format = NEWEST - 1;
 pub const NEWEST: Format = if cfg!(feature = "next-format") { NEXT } else { NEXT - 1 };
 /// The format after this release's. The feature `next-format` makes one up, for the tests of upgrades.
-pub const NEXT: Format = 9;
+pub const NEXT: Format = 10;
 
 thread_local!(static CURRENT: Cell<Format> = const { Cell::new(FIRST) });
 

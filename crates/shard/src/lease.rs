@@ -178,7 +178,7 @@ impl Leases {
         }
         if lease.is_revoked() {
             return Some((txn, AbortReason::Aborted));
-        } else if holder.has_no_owner() && now - lease.deadline > OTHER_ERA_MS && cx.map.has(8) {
+        } else if holder.has_no_owner() && now - lease.deadline > OTHER_ERA_MS {
             return Some((txn, AbortReason::Rebooted(format::New(()))));
         }
         let at_limit = holder.record.as_ref()?.hold_until == Some(lease.deadline);

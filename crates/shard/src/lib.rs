@@ -192,7 +192,7 @@ impl Shard {
 
     /// For a leader that flushes once more, and then follows.
     pub fn wind_up(&mut self, cx: &Context) -> Result {
-        self.step_surely(cx, |leader| leader.wind_up(cx))
+        self.step_surely(cx, |leader| leader.wind_up())
     }
 
     fn free_some_garbage(&mut self) {

@@ -50,7 +50,8 @@ pub trait Cluster {
 }
 
 pub fn expect_finalized(cluster: &impl Cluster) -> Result<()> {
-    if cluster.map().has(8) { Ok(()) } else { bail!(Error::Invalid(NOT_FINALIZED.into())) }
+    // Until then an earlier release's restore, which has no record, may be unfinished.
+    if cluster.map().format >= 8 { Ok(()) } else { bail!(Error::Invalid(NOT_FINALIZED.into())) }
 }
 
 /// It is empty until the cluster has format 8.

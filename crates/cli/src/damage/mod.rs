@@ -68,7 +68,7 @@ pub fn check_request(survey: &mut Survey, command: &str, shard: Option<GroupId>)
     let role = survey.credential.as_ref().map_or(Role::Operator, |own| own.access.role);
     if role < Role::Operator {
         let why = format!("{command} needs an operator's certificate");
-        let audited_by = survey.nodes.iter().find(|(_, status)| status.is_ok()).filter(|_| survey.map.has(8));
+        let audited_by = survey.nodes.iter().find(|(_, status)| status.is_ok());
         survey.ask(Vec::from_iter(audited_by.map(|(&node, _)| (node, META, Request::Refused(New(why.clone()))))));
         bail!(leasehold::Error::Forbidden(why));
     }

@@ -81,7 +81,7 @@ pub fn doubt() -> Problem {
 
 /// For `finalize`. A restore of 0.4.1 or earlier has no record, so this release could not go on with it.
 pub fn without_record(survey: &mut Survey) -> Vec<String> {
-    if survey.map.has(8) {
+    if survey.map.format >= 8 {
         return Vec::new();
     }
     let (mut steps, finish) = (Vec::new(), "Finish it with the `leasehold restore` of 0.4.1");

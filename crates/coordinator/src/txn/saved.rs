@@ -207,7 +207,9 @@ mod tests {
         let mut footprint = Footprint::default();
         footprint.add_key(&key(5), true);
         footprint.add_range((&key(6), &prefix_end(&key(6))), &[key(6)], [&key(6)[..]; 40].into_iter());
-        [postcard::to_stdvec(&saved).unwrap(), format::encode(&footprint)]
+        let mut unsealed = vec![7];
+        assert!(format::append_in(7, &footprint, &mut unsealed));
+        [postcard::to_stdvec(&saved).unwrap(), unsealed]
     }
 
     #[test]

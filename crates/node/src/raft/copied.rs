@@ -14,7 +14,6 @@
 
 use super::Consensus;
 use crate::io::Io;
-use crate::record::RecoveryState;
 use leasehold_proto::NodeId;
 
 /// A voter that has reported.
@@ -31,19 +30,10 @@ pub(super) fn in_doubt(folders: &[Folder]) -> Option<Vec<NodeId>> {
 }
 
 impl Consensus {
-    /// A copy from before format 8 has neither sign. So on hearing of that format a replica begins a new
-    /// [incarnation](super::incarnation), as at a start, and its peers then know such a copy to be old.
-    pub(super) fn supersede_unmarked_copies(&mut self, io: &mut Io) {
-        if self.has_unmarked_copies && io.map.has(8) && self.recovery.is_proven() && !self.is_stopping() {
-            self.incarnations.renew(&io.wal, &mut io.rng);
-            (self.has_unmarked_copies, self.stable.changed) = (false, true);
-        }
-    }
-
-    /// For `finalize`, which ends only once all its peers have recorded that. A copy of a bad disk knows that it is bad.
+    /// A copy from before format 8 has neither sign. So `finalize` ends only once all its peers have recorded a later start, and
+    /// would know such a copy to be old.
     pub fn recorded_starts(&self, io: &Io) -> Vec<(NodeId, u64)> {
-        let has_superseded = !self.has_unmarked_copies || self.recovery.state() == RecoveryState::Bad;
-        if !io.map.has(8) || !has_superseded || !self.incarnations.are_all_durable(&io.wal) {
+        if !self.incarnations.are_all_durable(&io.wal) {
             return Vec::new();
         }
         self.incarnations.record().into_iter().map(|(id, it)| (id, it.start.count)).collect()

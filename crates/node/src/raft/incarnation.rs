@@ -66,12 +66,6 @@ impl Incarnations {
         (self.recorded_in, self.accepted) = (wal.next_write(), false);
     }
 
-    /// Begins another in a running replica that has proof. The next WAL write must record it.
-    pub fn renew(&mut self, wal: &Wal, rng: &mut SmallRng) {
-        self.previous = if self.is_durable(wal) { self.own } else { self.previous };
-        (self.own.start, self.recorded_in) = (self.own.start.next(0, rng), wal.next_write());
-    }
-
     /// After the unsafe recovery that began the term `risked`, passes all that the disks which it gave up can remember
     /// of this replica. The next WAL write must record that.
     pub fn pass(&mut self, risked: u64, wal: &Wal, rng: &mut SmallRng) {

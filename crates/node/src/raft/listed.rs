@@ -62,7 +62,7 @@ impl Consensus {
     /// A replica can hear of a recovery from a peer that then dies. A leader below that one's term could never have it listed.
     /// This comes with each message, and so before a new leader has committed anything.
     pub(super) fn enter_risked_term(&mut self, io: &mut Io) {
-        if self.term() < self.risked() && self.is_leader() && io.map.has(8) {
+        if self.term() < self.risked() && self.is_leader() {
             self.become_follower(io, self.risked(), 0);
         }
     }

@@ -200,7 +200,7 @@ impl Consensus {
                     new.learners.push(held.from);
                 } else if !self.has_members_from_before_unsafe_recovery() {
                     let arrived = (self.group, META, Work::Arrived(format::New(held)));
-                    return io.unrouted.extend(io.map.has(8).then_some(arrived));
+                    return io.unrouted.push(arrived);
                 }
             }
             (None, _) if let Some(from) = self.unlisted(io).or(moves_out.map(|it| it.from)) => {

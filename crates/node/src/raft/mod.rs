@@ -153,8 +153,6 @@ pub(super) struct Consensus {
     later_term: u64,
     listed: Listed,
     machines: Machines,
-    /// It has run in format 7 since its incarnation began.
-    has_unmarked_copies: bool,
 }
 
 impl Consensus {
@@ -207,7 +205,6 @@ impl Consensus {
             later_term: 0,
             listed: Listed { checked: checked.0, unsafe_term: 0 },
             machines: Machines::new(io, group),
-            has_unmarked_copies: !io.map.has(8),
         };
         // In the write that records the folder as its own.
         consensus.recovery.is_copy = is_copy.0;
@@ -366,7 +363,6 @@ impl Consensus {
             io.tell(self.group, "the replica's log is now known to be current");
         }
         self.check_copy_is_current();
-        self.supersede_unmarked_copies(io);
         self.note_machine(io);
         let (term, vote) = (self.raft.term, self.raft.vote);
         if self.stable.is_outdated((term, vote)) {

@@ -103,7 +103,7 @@ impl Consensus {
                     applied: self.execution.applied.unwrap_or(0),
                     needs_snapshot: self.execution.applied.is_none(),
                     members: self.members.durable_index(&io.wal),
-                    strain: Since(if io.map.has(8) { io.health.strain(io.now) } else { Default::default() }),
+                    strain: Since(io.health.strain(io.now)),
                 };
                 self.send(from, Body::HeartbeatAck(ack));
             }

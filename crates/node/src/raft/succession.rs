@@ -49,7 +49,7 @@ impl Consensus {
         self.note_unfit_voters();
         self.transfer.watch_handoffs(io.now, self.leader_since);
         self.watch_load(io);
-        self.succession.heir = heir(self.candidates(io)).filter(|_| io.map.has(8)).unwrap_or(0);
+        self.succession.heir = heir(self.candidates(io)).unwrap_or(0);
         let choice = successor(&self.view(io), self.candidates(io));
         self.complain(io, choice.filter(|&(_, why)| why == Reason::Congested).map(|(to, _)| to));
         if self.transfer.tick(io.now, self.log_end().index, self.committed(), io.health.vitals.slack()) {

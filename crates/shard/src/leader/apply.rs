@@ -32,7 +32,7 @@ impl Leader {
         if let Some((ticket, at)) = effects.stamped {
             self.oracle_answered(cx, ticket, at, caller);
         }
-        if let Some(at) = effects.undated.filter(|_| cx.map.has(8)) {
+        if let Some(at) = effects.undated {
             self.dating_ticket = self.oracle.ask();
             self.log_undated(self.state.header.undated.0.opened_at(at));
         }
@@ -278,10 +278,10 @@ impl Leader {
     }
 
     /// Its next flush is its last, so nothing waits for a later entry.
-    pub fn wind_up(&mut self, cx: &Context) {
+    pub fn wind_up(&mut self) {
         let highest = self.timestamps.max_read_ts();
         // An earlier leader may still read under its own ceiling, so this one must have passed that.
-        if cx.map.has(8) && self.timestamps.passed().is_some() && highest < self.state.header.read_ceiling {
+        if self.timestamps.passed().is_some() && highest < self.state.header.read_ceiling {
             self.emit(Effect::LowerCeiling(format::New(highest)));
         }
         self.out.hurry();

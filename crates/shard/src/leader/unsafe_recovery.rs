@@ -69,7 +69,7 @@ impl Leader {
             && let Some(UnsafeRecovery { primaries, at: Some(at), .. }) = &mut self.unsafe_recovery
         {
             let last = cx.map.recoveries.0.last_term(self.id);
-            if cx.map.has(8) && last < primaries.term {
+            if last < primaries.term {
                 let recovered = Recovered { group: self.id, term: cx.term, kind: RecoveryKind::Unsafe };
                 let request = Output::Group(META, Route::Leader, GroupMessage::Recovered(New((recovered, last))));
                 return self.out.send_now(vec![request]);

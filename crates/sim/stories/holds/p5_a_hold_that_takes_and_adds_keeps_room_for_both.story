@@ -1,12 +1,9 @@
-# Ann's changes come to three more, so Bob may not fill the counter. Nor may Cat have what Ann took.
-# Until the upgrade is finalized, a hold keeps all that it took.
-old builds
+# Ann's changes come to three more, so Bob may not fill the counter.
 boss: add 5 to seat/left
 boss: commit
 ann: take 2 from seat/left
 ann: add 5 to seat/left
 ann: detach 30s
-cat: take 4 from seat/left
 bob: add 9223372036854775802 to seat/left
 bob: commit
 eve: resume ann
@@ -16,7 +13,6 @@ fay: get seat/left
 boss: committed
 ann: has 2 from seat/left
 ann: detached
-cat: fails (insufficient)
 bob: fails (invalid)
 eve: resumed
 eve: committed

@@ -168,34 +168,16 @@ fn two_copies_that_are_put_back_over_their_folders_lose_nothing() {
 
 #[test]
 fn a_power_cut_after_finalize_needs_no_operator() {
-    let mut cluster = Cluster::unborn(9, 3, |tuning| tuning.newest_format = 7).founded(9, 1, 600_000);
+    let mut cluster = Cluster::unborn(9, 3, |tuning| tuning.newest_format = format::OLDEST).founded(9, 1, 600_000);
     cluster.tuning.newest_format = format::NEWEST;
     (1..=3).for_each(|id| cluster.kill(id));
     (1..=3).for_each(|id| cluster.start(id));
     sell(&mut cluster, "first");
-    assert_eq!(cluster.command(1, Command::Finalize(8)), Some(Response::Done));
+    assert_eq!(cluster.command(1, Command::Finalize(format::NEWEST)), Some(Response::Done));
     cluster.pass(1_000);
     [1, 2].into_iter().for_each(|id| power_off(&mut cluster, id));
     [1, 2].into_iter().for_each(|id| cluster.start(id));
     sell(&mut cluster, "second");
-}
-
-/// The earlier release must be able to take the folder back.
-#[test]
-fn a_folder_is_recorded_only_from_finalize_on() {
-    let mut cluster = Cluster::unborn(6, 3, |tuning| tuning.newest_format = 7).founded(6, 1, 600_000);
-    cluster.tuning.newest_format = format::NEWEST;
-    let serves_on_two_copies = |cluster: &mut Cluster| {
-        [1, 2].into_iter().for_each(|id| move_to_a_new_machine(cluster, id));
-        cluster.kill(3);
-        (1..=3).for_each(|id| cluster.start(id));
-        cluster.pass(3_000);
-        cluster.leader(SHARD).is_some()
-    };
-    assert!(serves_on_two_copies(&mut cluster) && serves_on_two_copies(&mut cluster));
-    assert_eq!(cluster.command(1, Command::Finalize(8)), Some(Response::Done));
-    cluster.pass(2_000);
-    assert!(!serves_on_two_copies(&mut cluster));
 }
 
 /// What `finalize` waits for.
@@ -208,7 +190,8 @@ fn unfinalized(cluster: &mut Cluster) -> Vec<(NodeId, GroupId)> {
 
 /// The third node loses power in the very step in which `finalize` succeeds.
 fn put_back_two_copies_from_before_finalize(seed: u64, third_misses_it: bool) {
-    let mut cluster = Cluster::unborn(seed, 3, |tuning| tuning.newest_format = 7).founded(seed, 1, 600_000);
+    let mut cluster =
+        Cluster::unborn(seed, 3, |tuning| tuning.newest_format = format::OLDEST).founded(seed, 1, 600_000);
     cluster.tuning.newest_format = format::NEWEST;
     (1..=3).for_each(|id| cluster.kill(id));
     (1..=3).for_each(|id| cluster.start(id));
@@ -218,7 +201,7 @@ fn put_back_two_copies_from_before_finalize(seed: u64, third_misses_it: bool) {
         cluster.kill(3);
         cluster.pass(2_000);
     }
-    assert_eq!(cluster.command(1, Command::Finalize(8)), Some(Response::Done));
+    assert_eq!(cluster.command(1, Command::Finalize(format::NEWEST)), Some(Response::Done));
     if third_misses_it {
         cluster.pass(2_000);
         assert_eq!(unfinalized(&mut cluster), [(3, SHARD), (3, META)]);

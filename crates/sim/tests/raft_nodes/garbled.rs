@@ -25,7 +25,8 @@ fn garble(rng: &mut SmallRng, message: &PeerMessage) -> Option<PeerMessage> {
             _ => drop(body.splice(at..=at, [0xff; 9].into_iter().chain([1]))),
         }
     }
-    let frame = [&(body.len() as u32).to_le_bytes()[..], &body].concat();
+    // The header's last byte has the format.
+    let frame = [&(body.len() as u32).to_le_bytes()[..3], &frame[3..], &body].concat();
     Some(wire::decode(&frame).ok()??.0)
 }
 

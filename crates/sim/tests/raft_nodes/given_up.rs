@@ -5,10 +5,9 @@ use crate::unsafe_recoveries::{RIGHT, accept_risk, await_agreement, count, recov
 use leasehold_proto::*;
 
 /// Before `finalize`, and after it.
-const FORMATS: [Format; 2] = [7, 8];
+const FORMATS: [Format; 2] = [format::OLDEST, format::NEWEST];
 
-/// In format 7 the map lists no recovery.
-pub fn in_format(format: Format, seed: u64, nodes: NodeId, shards: u32) -> Cluster {
+fn in_format(format: Format, seed: u64, nodes: NodeId, shards: u32) -> Cluster {
     Cluster::unborn(seed, nodes, |tuning| tuning.newest_format = format).founded(seed, shards, 600_000)
 }
 
@@ -135,7 +134,7 @@ fn a_shards_log_stops_two_given_up_disks_of_the_meta_group_until_another_unsafe_
         cluster.pass(3_000);
         assert_issues_nothing(&mut cluster, &lost);
         let why = lost.into_iter().find_map(|id| cluster.replica(id, META)?.waiting).unwrap();
-        assert!(why.contains(if format == 7 { "far later timestamps" } else { "gone on from another disk" }), "{why}");
+        assert!(why.contains("gone on from another disk"), "{why}");
         if !has_good_disk {
             cluster.host(good).disk.medium().folder = Default::default();
             cluster.wipe(lost[0]);
@@ -147,7 +146,7 @@ fn a_shards_log_stops_two_given_up_disks_of_the_meta_group_until_another_unsafe_
 
 #[test]
 fn two_given_up_disks_of_the_meta_group_issue_nothing_before_a_shard_has_told_them() {
-    let (mut cluster, [_, lost @ ..]) = bring_back_two_meta_disks(8);
+    let (mut cluster, [_, lost @ ..]) = bring_back_two_meta_disks(format::NEWEST);
     assert_issues_nothing(&mut cluster, &lost);
 }
 
@@ -188,7 +187,7 @@ fn no_unsafe_recovery_begins_by_a_clock_that_the_nodes_own_contradicts() {
 }
 
 #[test]
-fn a_later_unsafe_recovery_that_wrong_clocks_put_first_serves_nothing_until_it_has_passed_the_other() {
+fn a_later_unsafe_recovery_that_wrong_clocks_put_first_passes_the_other() {
     for format in FORMATS {
         let mut cluster = in_format(format, 4, 6, 1);
         cluster.tuning.dead_after_ms = 300_000;
@@ -206,11 +205,6 @@ fn a_later_unsafe_recovery_that_wrong_clocks_put_first_serves_nothing_until_it_h
         cluster.start(3);
         cluster.pass(2_000);
         accept_risk(&mut cluster, 2, None);
-        // A leap passes a recovery that the map lists by itself.
-        if format == 7 {
-            assert_sells_nothing(&mut cluster, &[2, 3]);
-            accept_risk(&mut cluster, 3, None);
-        }
         sell(&mut cluster, "sold 0");
         cluster.start(1);
         await_agreement(&mut cluster, &[1, 2, 3]);

@@ -1,7 +1,7 @@
 //! The map lists every recovery, and whoever has missed one is a stranger.
 
 use crate::cluster::{Cluster, SHARD};
-use crate::given_up::{assert_goes_on_from, assert_sells_nothing, bring_back_two_disks, in_format};
+use crate::given_up::{assert_goes_on_from, assert_sells_nothing, bring_back_two_disks};
 use crate::unsafe_recoveries::{RIGHT, accept_risk, await_agreement, count, power_off, sell};
 use leasehold_proto::*;
 
@@ -39,17 +39,6 @@ fn a_recovered_shard_serves_only_once_the_map_lists_it() {
     assert_eq!((cluster.leader(SHARD), listed(&mut cluster, 4, SHARD)), (None, vec![]), "it serves unlisted");
     sell(&mut cluster, "sold 0");
     assert_eq!(listed(&mut cluster, 1, SHARD), [RecoveryKind::Unsafe]);
-}
-
-#[test]
-fn no_recovery_is_listed_before_finalize() {
-    let mut cluster = in_format(7, 2, 3, 1);
-    cluster.pass(1_000);
-    [2, 3].into_iter().for_each(|id| replace(&mut cluster, id));
-    cluster.pass(2_000);
-    accept_risk(&mut cluster, 2, RIGHT);
-    sell(&mut cluster, "sold 0");
-    assert_eq!(cluster.node(1).map().unwrap().recoveries.0, Recoveries::default());
 }
 
 #[test]

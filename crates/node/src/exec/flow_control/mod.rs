@@ -112,7 +112,7 @@ impl FlowControl {
         let ways = if self.spread.ways.leader == io.id { self.spread.ways } else { Ways::straight_to(io.id) };
         let window = self.window.of_each(self.coordinators());
         let is_refusing = io.now < self.cause.1 || self.shed.0 != Shed::NONE;
-        let cause = format::Since(if is_refusing && io.map.has(8) { self.cause.0 } else { Overload::Limit });
+        let cause = format::Since(if is_refusing { self.cause.0 } else { Overload::Limit });
         io.reply_with(
             to,
             group,
