@@ -92,7 +92,7 @@ async fn an_extended_hold_keeps_its_handle_for_up_to_a_day() {
     for ttl in [Duration::ZERO, day + MINUTE, Duration::MAX] {
         assert!(matches!(store.db.extend(handle, ttl).await, Err(Error::Invalid(_))));
     }
-    assert!(matches!(store.db.extend(handle.with_secret(0), day).await, Err(Error::Invalid(_))));
+    assert!(matches!(store.db.extend(handle.with_secret(0), day).await, Err(Error::HandleReplaced)));
     assert!((10 * MINUTE..=15 * MINUTE).contains(&store.db.extend(handle, MINUTE).await.unwrap()));
     assert!((day - MINUTE..=day).contains(&store.db.extend(handle, day).await.unwrap()));
     let at = store.db.resume(handle).await.unwrap().commit().await.unwrap();

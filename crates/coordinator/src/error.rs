@@ -75,8 +75,10 @@ pub enum Error {
     /// Another has resumed the hold, and may yet commit it or give it back. Try again later.
     #[error("the hold has been resumed by another, which may yet commit it or give it back: try again later")]
     AlreadyResumed,
-    /// A resumer has detached the hold again, which gave it another handle.
-    #[error("this handle has been replaced: the hold was resumed and detached again, and only its latest handle works")]
+    /// The hold's latest detach gave it another handle.
+    #[error(
+        "this handle has been replaced, or its detach never happened: only the handle of the hold's latest detach works"
+    )]
     HandleReplaced,
     /// The call came after the transaction's commit, which took effect.
     #[error("the transaction has already committed")]

@@ -45,7 +45,7 @@ impl HoldHandle {
     }
 }
 
-/// A checksum comes first. Most verdicts keep no secret, so a damaged handle would otherwise be told that its hold has committed.
+/// A checksum comes first. A damaged handle would otherwise pass for one that has been replaced.
 impl fmt::Display for HoldHandle {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let seals = if self.secret.is_proof {

@@ -140,7 +140,7 @@ pub const BLIND: u8 = 8;
 /// The flag of a row whose header is followed by a big-endian [`leasehold_proto::Ttl`].
 pub const HAS_TTL: u8 = 4;
 
-/// The flag of a verdict whose header is followed by the secret of its hold's last handle. Only a hold that has had several has it.
+/// The flag of a verdict whose header is followed by the secret of its hold's last handle.
 pub const HAS_SECRET: u8 = 16;
 
 pub fn header(value: &[u8]) -> Option<(u8, Timestamp)> {

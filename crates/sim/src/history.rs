@@ -126,7 +126,7 @@ pub struct TxnRecord {
     pub resumed: Option<Micros>,
     /// The hold that it has tried to resume.
     pub hold: Option<TxnId>,
-    /// A later detach had been answered before it tried that.
+    /// The last detach that had been answered before it tried that had given another handle.
     pub has_replaced_handle: bool,
     pub refused_resume: Option<(Error, Micros)>,
     pub inherited: Inherited,

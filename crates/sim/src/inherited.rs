@@ -22,6 +22,8 @@ pub struct Inherited {
 pub struct Sighting {
     pub at: Timestamp,
     pub was_present: bool,
+    /// The resumer knows only its time, and takes every row for read.
+    pub is_forgotten: bool,
 }
 
 impl Read {
@@ -31,7 +33,7 @@ impl Read {
             seen => seen.shows(key)?.is_some(),
         };
         let was_present = is_shown && !self.own_deltas.contains_key(key);
-        (!self.own.contains_key(key)).then_some(Sighting { at: self.at, was_present })
+        (!self.own.contains_key(key)).then_some(Sighting { at: self.at, was_present, is_forgotten: false })
     }
 }
 
@@ -40,18 +42,15 @@ impl Inherited {
         self.sealed = self.reads.len();
     }
 
-    /// Of a sealed read only the time is known, and not whether the row was there.
     fn sighting(&self, key: &Key) -> Option<Sighting> {
-        let (place, sighting) =
-            self.reads.iter().enumerate().rev().find_map(|(at, it)| Some((at, it.sighting(key)?)))?;
-        Some(Sighting { was_present: sighting.was_present && place >= self.sealed, ..sighting })
+        self.reads.iter().rev().find_map(|read| read.sighting(key))
     }
 
     /// Since when a row counts as read, if no open read has it.
     fn sealed_since(&self, key: &Key) -> Option<Sighting> {
         let (sealed, open) = self.reads.split_at(self.sealed);
         let earliest = sealed.first().filter(|_| open.iter().all(|read| read.sighting(key).is_none()))?;
-        Some(Sighting { at: earliest.at, was_present: false })
+        Some(Sighting { at: earliest.at, was_present: false, is_forgotten: true })
     }
 }
 

@@ -1,6 +1,6 @@
 //! What the record of a run says about published rows.
 
-use crate::history::{Detach, History, TxnRecord};
+use crate::history::{Detach, History, TxnRecord, Writes};
 use crate::time::{Micros, NEVER};
 use leasehold_coordinator::{FoundHold, HoldHandle};
 use leasehold_proto::{Key, Value};
@@ -27,6 +27,12 @@ impl TxnRecord {
         // A hold from before format 8 is known by the secret itself.
         let is_its_secret = |it: &Detach| [it.secret, handle.with_secret(it.secret).proof()].contains(&handle.proof());
         self.family() == Some(handle.txn) && self.detach.as_ref().is_some_and(is_its_secret)
+    }
+
+    /// What it sees in place of committed rows: its writes, and nothing where it has withdrawn a row.
+    pub fn own_rows(&self) -> Writes {
+        let hidden = |key: &Key| (key.clone(), self.deltas.get(key).map(|delta| delta.to_string().into()));
+        self.withdrawn.iter().map(hidden).chain(self.writes.clone()).collect()
     }
 
     /// It has been granted a key that it had withdrawn, which then counts as deleted.

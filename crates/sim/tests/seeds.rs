@@ -116,6 +116,7 @@ fn published_rows_follow_their_holds() {
         "judged: sales of published rows",
         "judged: holds found",
         "judged: holds not found",
+        "judged: replaced handles",
         "judged: commits in a feed",
         "splits",
         "fault: disk full",

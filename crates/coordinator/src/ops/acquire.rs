@@ -14,6 +14,7 @@
 use super::first::First;
 use super::in_order::InOrder;
 use super::read::{Read, Reading};
+use super::recall::Recall;
 use super::refresh::Refresh;
 use super::skip::Skip;
 use super::{Advance, Progress, admit, ended, pending};
@@ -94,6 +95,8 @@ enum Stage {
     Taking,
     Confirming,
     Refreshing(Box<Refresh>),
+    /// Reading absent rows as they were when the hold may have read them.
+    Recalling(Box<Recall>),
     /// Reading the values that did not fit in the grants.
     Fetching(Read),
 }
@@ -270,6 +273,9 @@ impl Acquire {
         if let Stage::Refreshing(refresh) = &mut self.stage {
             return refresh.reply(txn, world, reply);
         }
+        if let Stage::Recalling(recall) = &mut self.stage {
+            return recall.reply(txn, world, reply);
+        }
         if let Plan::InOrder(plan) = &mut self.plan
             && let Some(result) = plan.listened(&reply)
         {
@@ -287,7 +293,8 @@ impl Acquire {
             (Response::Leader { .. }, _) => {}
             (Response::Granted(mut granted), plan) => {
                 if !self.wants_values {
-                    granted.rows.iter_mut().for_each(|row| row.value = Found::Omitted);
+                    let present = granted.rows.iter_mut().filter(|row| row.value != Found::Absent);
+                    present.for_each(|row| row.value = Found::Omitted);
                 }
                 self.reading.give_up_at = give_up_at;
                 self.start.granted(&granted, from_primary);
@@ -407,12 +414,18 @@ impl Acquire {
                 Progress::Until(at) => return Ok(Progress::Until(at)),
                 Progress::Done(true) => {
                     world.router.stats.refreshes += 1;
-                    self.fetch(world);
+                    self.recall(txn, world);
                 }
                 Progress::Done(false) => {
                     self.start_again_pinned(txn, world);
                     return self.advance(txn, world);
                 }
+            }
+        }
+        if let Stage::Recalling(recall) = &mut self.stage {
+            match recall.advance(txn, world)? {
+                Progress::Until(at) => return Ok(Progress::Until(at)),
+                Progress::Done(()) => self.fetch(world),
             }
         }
         let Stage::Fetching(read) = &mut self.stage else { return pending(world, self.reading.give_up_at) };
@@ -427,6 +440,7 @@ impl Acquire {
         }
         match &mut self.stage {
             Stage::Refreshing(refresh) => return refresh.replan(world, splits),
+            Stage::Recalling(recall) => return recall.replan(world, splits),
             Stage::Fetching(read) => return read.replan(world, splits),
             Stage::Taking if closed.any && txn.verdict().is_none() => self.reading.give_up_at = world.give_up_at(),
             Stage::Taking | Stage::Confirming => return,
@@ -486,7 +500,15 @@ impl Acquire {
         } else if start_ts > txn.start_ts && !txn.reads.is_empty() {
             self.stage = Stage::Refreshing(Box::new(Refresh::new(txn, world, start_ts)));
         } else {
-            self.fetch(world);
+            self.recall(txn, world);
+        }
+    }
+
+    fn recall(&mut self, txn: &Transaction, world: &World) {
+        let absent = self.granted().filter(|(_, found)| **found == Found::Absent).map(|(key, _)| key);
+        match Recall::new(txn, world, absent) {
+            Some(recall) => self.stage = Stage::Recalling(recall.into()),
+            None => self.fetch(world),
         }
     }
 

@@ -17,6 +17,7 @@ mod in_order;
 mod locate;
 mod prewrite;
 mod read;
+mod recall;
 mod refresh;
 mod resume_queue;
 mod scan;

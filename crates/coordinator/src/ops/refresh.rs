@@ -29,7 +29,8 @@ pub(super) struct Refresh {
 
 impl Refresh {
     pub fn new(txn: &Transaction, world: &World, at: Timestamp) -> Refresh {
-        let keys: Vec<Key> = txn.reads.keys.keys().filter(|&key| !txn.held.contains_key(key)).cloned().collect();
+        let may_change = |&key: &&Key| !txn.held.contains_key(key) && !txn.withdrawn.contains(key);
+        let keys: Vec<Key> = txn.reads.keys.keys().filter(may_change).cloned().collect();
         Refresh { at, keys: Some((keys.clone(), Read::committed(world, keys, at))), scans: Vec::new(), next_range: 0 }
     }
 

@@ -178,9 +178,10 @@ impl Merge {
     fn merge_to(&mut self, txn: &Transaction, edge: Option<&Key>) {
         let (merged, order, none) = (self.rows.len(), self.order, BTreeMap::new());
         let writes = if self.own_writes { &txn.writes } else { &none };
+        let is_hidden = |key: &Key| writes.contains_key(key) || txn.withdrawn.contains(key);
         for cursor in &mut self.cursors {
             let ready = cursor.rows.partition_point(|(key, _)| edge.is_none_or(|edge| order.has_passed(key, edge)));
-            self.rows.extend(cursor.rows.drain(..ready).filter(|(key, _)| !writes.contains_key(key)));
+            self.rows.extend(cursor.rows.drain(..ready).filter(|(key, _)| !is_hidden(key)));
         }
         let (start, end) = order.passed((&self.unmerged.0, self.unmerged.1.as_ref()), edge);
         let span = (Bound::Included(start), end.map_or(Bound::Unbounded, |end| Bound::Excluded(end.max(start))));

@@ -8,8 +8,8 @@
 //! [`Expect::Unchanged`] since 10, and fails.
 //!
 //! A row's newest version answers that, so a hold needs no history. A deletion may have been collected, so this also
-//! keeps whether the row was there. Past its limits it takes every row for read, which errs only towards refusing, but
-//! for a deletion that has been collected.
+//! keeps whether the row was there. Past its limits it takes every row for read, which errs only towards refusing:
+//! an absent row must then be shown to have been absent at the time.
 //!
 //! Each owner has those limits to itself. If all owners' reads together exceed them at a detach, the oldest are forgotten.
 //!
@@ -240,12 +240,17 @@ impl Footprint {
         self.ranges.retain(|range| sizes.contains_key(&range.at));
     }
 
-    /// What a row must be like to be written unseen.
-    fn guard(&self, key: &Key) -> Expect {
+    /// When the row was last known to be read, and whether it was there.
+    fn last_read(&self, key: &Key) -> Option<(Timestamp, bool)> {
         let range = self.ranges.iter().rfind(|range| range.covers(key));
         let in_range = range.map(|range| (range.at, range.present.binary_search(&hash(key)).is_ok()));
         let by_key = self.keys.get(key).or_else(|| self.hashed.0.get(&xxh3_128(key)));
-        match by_key.copied().max(in_range).or(self.forgotten.map(|at| (at, false))) {
+        by_key.copied().max(in_range)
+    }
+
+    /// What a row must be like to be written unseen.
+    fn guard(&self, key: &Key) -> Expect {
+        match self.last_read(key).or(self.forgotten.map(|at| (at, false))) {
             Some((since, was_present)) if since != OWN => Expect::Unchanged { since, was_present },
             _ => Expect::Any,
         }
@@ -287,6 +292,16 @@ impl Transaction {
     pub fn guard(&self, key: &Key) -> Expect {
         let is_blind = self.turn().is_some() && self.writes.contains_key(key) && !self.held.contains_key(key);
         if is_blind { self.footprint.guard(key) } else { Expect::Any }
+    }
+
+    /// When the reads began that its hold has forgotten.
+    pub fn forgotten_since(&self) -> Option<Timestamp> {
+        self.footprint.forgotten.filter(|&at| at != OWN)
+    }
+
+    /// Whether the row is guarded, and nothing says whether it was there at that time.
+    pub fn is_guarded_unknown(&self, key: &Key) -> bool {
+        self.guard(key) != Expect::Any && self.footprint.last_read(key).map(|(at, _)| at) < self.forgotten_since()
     }
 
     /// The shard is asked to expect nothing else of a row that is written.

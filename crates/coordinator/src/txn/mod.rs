@@ -87,7 +87,8 @@ pub(crate) struct Transaction {
     unheld_writes: usize,
     pub counters: BTreeMap<Key, Counter>,
     pub published: published::Rows,
-    withdrawn: BTreeSet<Key>,
+    /// The published keys that it has unlocked.
+    pub withdrawn: BTreeSet<Key>,
     pub unheard: Unheard,
     pub met_holder: bool,
     /// In its commit's locks, so that a shard which lacks rows grants them.
@@ -245,12 +246,13 @@ impl Transaction {
             self.unheld_writes -= 1;
         }
         counter.iter().for_each(|key| self.settle_delta(key));
-        withdrawn.into_iter().for_each(|key| self.hide_withdrawn(key));
+        withdrawn.into_iter().for_each(|key| self.delete_withdrawn(key));
     }
 
     /// What the transaction sees at `key` without asking a shard.
     pub fn known(&self, key: &Key) -> Option<Option<Value>> {
-        self.writes.get(key).or_else(|| self.held.get(key)).map(|value| self.with_delta(key, value.clone()))
+        let own = self.writes.get(key).or_else(|| self.held.get(key)).or(self.withdrawn.get(key).map(|_| &None));
+        own.map(|value| self.with_delta(key, value.clone()))
     }
 
     /// Whether its snapshot needs a pin by `at`. A timestamp can be old already when it is given.

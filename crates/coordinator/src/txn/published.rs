@@ -39,13 +39,14 @@ impl Transaction {
         committed.map_or(Ok(()), |key| Err(Error::Unexpected { key: key.clone() }))
     }
 
-    /// It has unlocked the key. The row stays until it detaches or commits.
+    /// It has unlocked the key. Others see the row until it detaches or commits. To itself the key stays absent, since the
+    /// hold has the lock until then.
     pub(super) fn withdraw(&mut self, key: &Key) {
         self.withdrawn.extend(self.published.remove_entry(key).map(|(key, _)| key));
     }
 
-    /// It has locked such a key again, and so been told that the row is absent. Its scans must agree.
-    pub(super) fn hide_withdrawn(&mut self, key: Key) {
+    /// It has locked such a key again. The next resumer must not see the row either, which its shard may delete later.
+    pub(super) fn delete_withdrawn(&mut self, key: Key) {
         if !self.writes.contains_key(&key) {
             self.set_write(key, Some(None));
         }

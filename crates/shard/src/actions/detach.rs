@@ -103,25 +103,22 @@ pub fn detach<'a>(s: &Snapshot, detach: &'a Detach, fx: &mut Effects<'a>) -> Act
     Ok(Response::Decided(verdict::roll_back(s, txn.id, AbortReason::Detached, start_ts, fx)).into())
 }
 
-/// The open hold that this is the handle of, if a caller with these prefixes may have it.
+/// The open hold that this is the handle of, if a caller with these prefixes may have it. A hold answers only to the
+/// handle of its last detach. Any other is replaced, whether it is an earlier one or that of a detach which never happened.
 fn by_handle<'s>(s: &Snapshot<'s>, hold: TxnId, secret: u128, prefixes: &[Key]) -> Act<(&'s TxnState, &'s Detached)> {
     let resumer = s.state.holds.resumer_of(hold);
     if let Some(TxnStatus::Overdue) = resumer.map(|resumer| verdict::status(s, resumer)).transpose()? {
         return Err(Until::GraceEnds.into());
     }
     match verdict::status(s, hold)? {
-        // The verdict is that of a later detach's basket.
+        // The verdict is that of another basket.
         TxnStatus::Decided(_) if s.rows.last_secret(hold)?.is_some_and(|last| last != secret) => {
             return Err(Response::Replaced.into());
         }
         status => status.require_open()?,
     }
     let holder = s.state.table.get(hold).expect("it is open");
-    let Some(detached) = holder.detached().filter(|it| it.secret == Some(secret)) else {
-        let wrong = invalid("that is not the transaction's handle: its secret is wrong");
-        let is_spent = s.state.holds.get(hold).is_some_and(|it| it.spent.contains(&secret));
-        return Err(if is_spent { Response::Replaced.into() } else { wrong });
-    };
+    let detached = holder.detached().filter(|it| it.secret == Some(secret)).ok_or(Response::Replaced)?;
     check_prefixes(detached, prefixes)?;
     Ok((holder, detached))
 }

@@ -198,7 +198,7 @@ impl View<'_> {
         self.get(Space::Verdicts, &verdict_key(txn), NEWEST)?.map(|stored| parse_verdict(&stored)).transpose()
     }
 
-    /// Of a hold that has ended, if it has had several handles.
+    /// Of a hold that has ended. Up to release 0.5.0, only one that had had several handles kept it.
     pub fn last_secret(&self, hold: TxnId) -> Result<Option<u128>> {
         self.get(Space::Verdicts, &verdict_key(hold), NEWEST)?.map_or(Ok(None), |stored| Ok(verdict_parts(&stored)?.1))
     }

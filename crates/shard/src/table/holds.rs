@@ -11,7 +11,6 @@ use leasehold_proto::format::Since;
 use leasehold_proto::{LeaseTime, Nonce, Timestamp, TxnId, Verdict};
 use serde::{Deserialize, Serialize};
 
-/// A handle from further back than this is taken for a wrong one.
 const SPENT_SECRETS: usize = 16;
 
 /// A transaction's latest detach.
@@ -46,9 +45,10 @@ pub struct Hold {
     /// The highest so far.
     pub turn: u32,
     pub resumer: Option<TxnId>,
-    /// At the primary: the resumer's, and the secrets of earlier detaches.
+    /// At the primary: the resumer's.
     pub nonce: Option<Nonce>,
-    pub spent: Vec<u128>,
+    /// The last secrets that detaches have replaced. Only release 0.5.0 reads them, which may be sent this state.
+    spent: Vec<u128>,
 }
 
 /// The holds that have been resumed.
@@ -113,17 +113,15 @@ impl Holds {
     }
 
     /// The transaction has its verdict.
-    pub fn remove(&mut self, txn: TxnId) -> Option<Hold> {
+    pub fn remove(&mut self, txn: TxnId) {
         if self.holds.is_empty() {
-            return None;
+            return;
         }
-        let removed = self.holds.remove(&txn);
-        if let Some(resumer) = removed.as_ref().and_then(|hold| hold.resumer) {
+        if let Some(resumer) = self.holds.remove(&txn).and_then(|hold| hold.resumer) {
             self.resumers.remove(&resumer);
         }
         if let Some(hold) = self.resumers.remove(&txn).and_then(|hold| self.holds.get_mut(&hold)) {
             hold.resumer = None;
         }
-        removed
     }
 }

@@ -414,9 +414,9 @@ impl State {
             } => {
                 carried.iter().for_each(|(shard, writes)| self.carried.insert(*shard, id, writes));
                 *high = verdict.timestamp().max(*high);
-                let replaced = self.holds.remove(id).filter(|hold| !hold.spent.is_empty());
+                self.holds.remove(id);
                 if store_verdict {
-                    puts.verdict(id, verdict, replaced.and_then(|_| table.get(id)?.detached()?.secret));
+                    puts.verdict(id, verdict, table.get(id).and_then(|holder| holder.detached()?.secret));
                 }
                 let commit_ts = if let Verdict::Committed(at) = verdict { Some(at) } else { None };
                 let step_bytes = table.step_bytes();

@@ -5,6 +5,7 @@ use super::versions::{Version, Versions};
 use super::{Findings, Promise, name};
 use crate::history::{History, TxnRecord};
 use crate::inherited::Sighting;
+use crate::time::{MS, Micros};
 use leasehold_coordinator::Error;
 use leasehold_proto::Timestamp;
 
@@ -13,17 +14,25 @@ pub fn check(history: &History, versions: &Versions, findings: &mut Findings) {
         if let Some(committed) = history.committed_at(txn) {
             lost_no_update(versions, txn, committed, findings);
         }
-        for (error, _) in txn.errors.iter().chain(&txn.refused_resume) {
+        for (error, when) in txn.errors.iter().chain(&txn.refused_resume) {
             if let Error::StaleWrite { key } = error {
                 findings.tally.count("judged: stale blind writes");
                 let read = txn.inherited.own_blind_writes.get(key);
-                if read.is_none_or(|read| versions.of(key).iter().all(|version| version.at <= read.at)) {
+                let is_unchanged = |read: &Sighting| versions.of(key).iter().all(|version| version.at <= read.at);
+                let cannot_tell = |read: &Sighting| read.is_forgotten && may_be_too_old(history, read.at, *when);
+                if read.is_none_or(|read| is_unchanged(read) && !cannot_tell(read)) {
                     findings.broken(Promise::Kept, format!("{} was told for no reason: {error}", name(txn)));
                 }
             }
         }
-        if txn.has_replaced_handle && matches!(txn.refused_resume, Some((Error::Committed { .. }, _))) {
-            findings.broken(Promise::OneOutcome, format!("{} was told of a later detach's commit", name(txn)));
+        if let Some((error, when)) = txn.refused_resume.as_ref().filter(|_| txn.has_replaced_handle) {
+            findings.tally.count("judged: replaced handles");
+            // An unsafe recovery may have taken the last detach back, and then ends the hold.
+            let has_ended = matches!(error, Error::RolledBack(_)) && !history.is_before_unsafe_recovery(0, *when);
+            if has_ended || matches!(error, Error::Committed { .. } | Error::Invalid(_)) {
+                findings
+                    .broken(Promise::OneOutcome, format!("{} had a replaced handle, and heard: {error}", name(txn)));
+            }
         }
         if let Some((error, _)) = txn.refused_resume.as_ref().filter(|(error, _)| error.is_transient()) {
             let is_hopeless = match error {
@@ -35,6 +44,11 @@ pub fn check(history: &History, versions: &Versions, findings: &mut Findings) {
             }
         }
     }
+}
+
+fn may_be_too_old(history: &History, at: Timestamp, now: Micros) -> bool {
+    let issued = history.issued.iter().rfind(|&&(when, _)| when <= now).map_or(0, |(_, issued)| issued.tick());
+    issued >= at.tick() + history.map.history_ms * MS || history.is_before_unsafe_recovery(0, now)
 }
 
 fn lost_no_update(versions: &Versions, txn: &TxnRecord, committed: Timestamp, findings: &mut Findings) {

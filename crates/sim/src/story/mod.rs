@@ -124,7 +124,8 @@ impl Story {
         self.world.note(format_args!("> {line}"));
         if let Some((times, commands)) = line.split_once(" times: ") {
             let times = times.parse().expect("a number of times");
-            return (0..times).for_each(|_| commands.split("; ").for_each(|command| self.perform(command)));
+            let rounds = (0..times).map(|round: u32| commands.replace('@', &round.to_string()));
+            return rounds.for_each(|commands| commands.split("; ").for_each(|command| self.perform(command)));
         }
         let command = line.trim_end_matches(" &");
         match command.split_once(": ") {

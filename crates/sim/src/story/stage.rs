@@ -4,7 +4,7 @@
 //!
 //! | Command | Does |
 //! |---|---|
-//! | `advance 2s`, `3 times: COMMAND; COMMAND`, `history 3s`, `short logs`, `small slices`, `dead after 2s` | The last four set the cluster up |
+//! | `advance 2s`, `3 times: COMMAND; COMMAND`, `history 3s`, `short logs`, `small slices`, `dead after 2s` | `@` is the round's number. The last four set the cluster up |
 //! | `cold rows` | Every call goes through its reactor's queue, and waits for up to 20 ms while its rows are read |
 //! | `new cluster` | The story begins 0.1 s after the nodes, and not 2 s |
 //! | `large cluster` | The nodes spare messages as hundreds would |

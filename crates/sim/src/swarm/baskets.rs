@@ -7,7 +7,7 @@ use super::mix::pick;
 use super::plan::{Action, Planner};
 use crate::time::{MS, Micros, SECOND};
 use crate::world::TxnIndex;
-use leasehold_coordinator::{Op, Options};
+use leasehold_coordinator::{HoldHandle, Op, Options};
 use leasehold_proto::{Expect, Key, Order};
 use rand::Rng;
 use rand::seq::IndexedRandom;
@@ -29,6 +29,8 @@ pub enum Step {
     /// Looks for the hold of a key that somebody has asked to publish lately.
     Find,
     Delete(Key),
+    /// Resumes a hold by the next handle of a detach that never happened.
+    ResumeUnused,
 }
 
 /// What becomes of a call.
@@ -62,7 +64,7 @@ impl Planner<'_> {
                 let then = if self.rng.random_ratio(1, 3) { self.change() } else { self.sale_of_basket() };
                 [vec![Basket(Step::Find), Resume], then].concat()
             }
-            6 => vec![Basket(Step::Find), self.pause(), Basket(Step::Find)],
+            6 => vec![Basket(Step::Find), self.pause(), Basket(Step::Find), Basket(Step::ResumeUnused)],
             7 => vec![Run(Op::Scan { start: Key::new(), end: None, limit: 100, order: Order::Ascending })],
             // A refund frees seats for later baskets.
             _ => {
@@ -165,6 +167,12 @@ impl Run {
                 let keys = &self.gossip.published;
                 let recent = &keys[keys.len().saturating_sub(pick(rng, &[1, 2, 8]))..];
                 Vec::from_iter(recent.choose(rng).map(|key| Action::Run(Op::FindHold(key.clone()))))
+            }
+            Step::ResumeUnused => {
+                let handle = self.gossip.handles.iter().rev().nth(rng.random_range(0..8));
+                let resume =
+                    |it: &HoldHandle| vec![Action::Begin, Action::Run(Op::Resume(it.with_secret(rng.random())))];
+                handle.map_or(Vec::new(), resume)
             }
             Step::Delete(key) => {
                 self.world.write(txn, key, None);

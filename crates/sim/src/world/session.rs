@@ -485,6 +485,6 @@ fn record(txn: &mut TxnRecord, now: Micros, at: Timestamp, op: Op, result: &Resu
         seen.push(Seen::Nothing);
     }
     // With no timestamp it has read only its own writes, or nothing.
-    let reads = seen.into_iter().map(|seen| Read { at, seen, own: txn.writes.clone(), own_deltas: txn.deltas.clone() });
-    txn.reads.extend(reads.filter(|_| at != Timestamp::NONE));
+    let reads = seen.into_iter().map(|seen| Read { at, seen, own: txn.own_rows(), own_deltas: txn.deltas.clone() });
+    txn.reads.extend(Vec::from_iter(reads.filter(|_| at != Timestamp::NONE)));
 }

@@ -8,7 +8,7 @@ cat: resume ann
 ---
 ann: holds seat/A1=free
 ann: detached
-eve: fails (invalid)
+eve: fails (replaced)
 bob: resumed
 cat: fails (already resumed)
 

@@ -13,8 +13,9 @@ bob: reads seat/A1=sold seat/42=free
 bob: reads seat/A1=sold
 bob: holds seat/42=free
 
-# A key that he has unlocked is a row like any other, until he locks it again.
+# A key that he has unlocked stays hidden from him, so no lock changes what he reads.
 bob: unlock seat/42
+bob: get seat/42
 bob: scan seat
 bob: lock seat/42=free
 bob: scan seat
@@ -22,7 +23,8 @@ bob: commit
 rows seat
 ---
 bob: unlocked
-bob: reads seat/42=A1 seat/A1=sold
+bob: reads seat/42=free
+bob: reads seat/A1=sold
 bob: holds seat/42=free
 bob: reads seat/A1=sold
 bob: committed
