@@ -72,8 +72,9 @@ class World:
         return Gateway(spawn, self.cluster.endpoints, "--threads", "1"), list(links.values())
 
     def use_own_cluster(self, *arguments: str) -> None:
-        up = self.spawn(BINARY, "up", "--dir", str(self.folder / "up"), "--nodes", "1", "--port", "0", *arguments)
-        self.cluster = Cluster(up, self.folder / "up")
+        folder = self.folder / f"up-{uuid.uuid4()}"
+        up = self.spawn(BINARY, "up", "--dir", str(folder), "--nodes", "1", "--port", "0", *arguments)
+        self.cluster = Cluster(up, folder)
         self.db, self._up = self.client(), up
 
     def log(self) -> str:

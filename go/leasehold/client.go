@@ -22,6 +22,8 @@ type Client struct {
 	// A watch's stream has connections of its own: at a proxy, one that is unread can block its connection.
 	calls, feeds *pool
 	stop         context.CancelFunc
+	// The open ones, each with how it was issued.
+	snapshots sync.Map
 
 	mu sync.Mutex
 	// What must end before the connections close: open transactions and watches.

@@ -12,6 +12,8 @@ import (
 type Snapshot struct {
 	reader
 	Timestamp Timestamp
+	// Cluster is the one that issued the timestamp. Save the two together.
+	Cluster string
 }
 
 // At says which snapshot to open. The zero value is now.
@@ -20,9 +22,13 @@ type At struct{ snapshot *pb.Snapshot }
 // Now is the latest committed state.
 func Now() At { return At{} }
 
-// AtTimestamp is the state right after the commits up to a timestamp.
-func AtTimestamp(timestamp Timestamp) At {
-	return At{&pb.Snapshot{At: &pb.Snapshot_Timestamp{Timestamp: uint64(timestamp)}}}
+// AtTimestamp is the state right after the commits up to a timestamp. A restored cluster takes it only while the client has a
+// snapshot open there.
+func AtTimestamp(timestamp Timestamp) At { return AtTimestampOf(timestamp, "") }
+
+// AtTimestampOf is the same on any cluster, since it names the one that issued the timestamp.
+func AtTimestampOf(timestamp Timestamp, cluster string) At {
+	return At{&pb.Snapshot{At: &pb.Snapshot_Timestamp{Timestamp: uint64(timestamp)}, Cluster: cluster}}
 }
 
 // AtTime is the state at a time by the cluster's clock.
@@ -45,17 +51,39 @@ type NamedSnapshot struct {
 
 // Snapshot calls read once. The state stays readable until that returns.
 func (c *Client) Snapshot(ctx context.Context, at At, read func(*Snapshot) error) error {
-	if err := checkText("a name", at.snapshot.GetName()); err != nil {
+	call := &pb.Snapshot{At: at.snapshot.GetAt()}
+	call.Cluster = c.clusterOf(call.GetTimestamp(), at.snapshot.GetCluster())
+	if err := cmp.Or(checkText("a name", call.GetName()), checkText("a cluster", call.Cluster)); err != nil {
 		return err
 	}
 	// It has no locks, so a pause need not end it.
 	return c.Transact(ctx, func(txn *Txn) error {
-		answer, err := txn.call(ctx, &pb.Request{Call: &pb.Request_Snapshot{Snapshot: at.snapshot}})
+		answer, err := txn.call(ctx, &pb.Request{Call: &pb.Request_Snapshot{Snapshot: call}})
 		if err != nil {
 			return err
 		}
-		return read(&Snapshot{txn.reader, Timestamp(answer.GetStartTs())})
+		snapshot := &Snapshot{txn.reader, Timestamp(answer.GetStartTs()), answer.Cluster}
+		c.snapshots.Store(snapshot, issued{answer.GetStartTs(), answer.Cluster})
+		defer c.snapshots.Delete(snapshot)
+		return read(snapshot)
 	}, Lease(maxLease), func(s *settings) error { s.serializable = false; return nil })
+}
+
+type issued struct {
+	timestamp uint64
+	cluster   string
+}
+
+// clusterOf says where a timestamp is from, if the application has said so or has a snapshot open there.
+func (c *Client) clusterOf(timestamp uint64, given string) string {
+	if given == "" && timestamp != 0 {
+		for _, open := range c.snapshots.Range {
+			if open := open.(issued); open.timestamp == timestamp {
+				return open.cluster
+			}
+		}
+	}
+	return given
 }
 
 // Keep has the cluster keep it under a name, for up to 30 days.

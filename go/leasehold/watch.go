@@ -37,9 +37,11 @@ type Commit struct {
 
 // WatchOptions say where a watch begins, and who remembers how far it has come.
 type WatchOptions struct {
-	// Since is a cursor, and After a timestamp such as a scan's. With neither, it goes on from its Name, or from now.
+	// Since is a cursor, and After a timestamp such as a snapshot's. With neither, it goes on from its Name, or from now.
 	Since string
 	After Timestamp
+	// Cluster is the one that issued After. A restored cluster needs it, unless the client has a snapshot open there.
+	Cluster string
 	// Part takes one of Parts shares of the transactions, counted from zero. Order holds only within a share.
 	Part, Parts uint32
 	// With a Name, the cluster remembers how far the watch has come, and keeps its history while it is away.
@@ -76,6 +78,7 @@ type Watch struct {
 
 // Watch opens a watch. The context covers only this call.
 func (c *Client) Watch(ctx context.Context, keys Range, options WatchOptions) (*Watch, error) {
+	options.Cluster = c.clusterOf(uint64(options.After), options.Cluster)
 	subscription, err := options.subscription(keys, c.feeds)
 	if err != nil {
 		return nil, err
@@ -256,7 +259,7 @@ func (w *Watch) advance(ctx context.Context, cursor string) (time.Duration, erro
 
 func (o WatchOptions) subscription(keys Range, feeds *pool) (*pb.Subscription, error) {
 	scan, err := keys.scan()
-	switch err = cmp.Or(err, checkText("a name", o.Name), checkText("a cursor", o.Since)); {
+	switch err = cmp.Or(err, checkText("a name", o.Name), checkText("a cursor", o.Since), checkText("a cluster", o.Cluster)); {
 	case err != nil:
 		return nil, err
 	case scan.Reverse || scan.Limit != nil:
@@ -272,7 +275,7 @@ func (o WatchOptions) subscription(keys Range, feeds *pool) (*pb.Subscription, e
 	}
 	subscription := &pb.Subscription{
 		Start: scan.Start, End: scan.End, Part: o.Part, Parts: o.Parts, Name: o.Name, KeepMs: roundUp(o.Keep),
-		ManualAck: o.ManualAck, MessageBytes: new(uint32(messageBytes)),
+		Cluster: o.Cluster, ManualAck: o.ManualAck, MessageBytes: new(uint32(messageBytes)),
 		TimeoutMs: roundUp(feeds.timeout), Gateways: uint32(len(feeds.endpoints)),
 	}
 	if o.Since != "" {

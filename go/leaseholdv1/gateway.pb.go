@@ -745,7 +745,9 @@ type Snapshot struct {
 	//	*Snapshot_Timestamp
 	//	*Snapshot_UnixMs
 	//	*Snapshot_Name
-	At            isSnapshot_At `protobuf_oneof:"at"`
+	At isSnapshot_At `protobuf_oneof:"at"`
+	// With `timestamp`: the cluster that issued it, as in `Subscription`.
+	Cluster       string `protobuf:"bytes,4,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -810,6 +812,13 @@ func (x *Snapshot) GetName() string {
 		if x, ok := x.At.(*Snapshot_Name); ok {
 			return x.Name
 		}
+	}
+	return ""
+}
+
+func (x *Snapshot) GetCluster() string {
+	if x != nil {
+		return x.Cluster
 	}
 	return ""
 }
@@ -2345,7 +2354,9 @@ type Response struct {
 	// message, and is only word from the gateway.
 	Stream uint32 `protobuf:"varint,12,opt,name=stream,proto3" json:"stream,omitempty"`
 	// In the last message of the answer to a call that stood in line, also if that is an error.
-	Waited        *Waited `protobuf:"bytes,13,opt,name=waited,proto3" json:"waited,omitempty"`
+	Waited *Waited `protobuf:"bytes,13,opt,name=waited,proto3" json:"waited,omitempty"`
+	// With the `start_ts` that answers a `Snapshot`: the cluster that issued it.
+	Cluster       string `protobuf:"bytes,20,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2494,6 +2505,13 @@ func (x *Response) GetWaited() *Waited {
 		return x.Waited
 	}
 	return nil
+}
+
+func (x *Response) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
 }
 
 type isResponse_Kind interface {
@@ -3593,6 +3611,9 @@ type Subscription struct {
 	//	*Subscription_Cursor
 	//	*Subscription_After
 	Since isSubscription_Since `protobuf_oneof:"since"`
+	// With `after`: the cluster that issued it, from `Response.cluster` or `leasehold status`. On a cluster that has restored
+	// another's backup, a timestamp without this is TOO_OLD. Add it for the application if that has a snapshot open at `after`.
+	Cluster string `protobuf:"bytes,15,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// Takes one of `parts` shares of the transactions, counted from zero. Order holds only within a share.
 	Part uint32 `protobuf:"varint,5,opt,name=part,proto3" json:"part,omitempty"`
 	// Zero means one.
@@ -3687,6 +3708,13 @@ func (x *Subscription) GetAfter() uint64 {
 	return 0
 }
 
+func (x *Subscription) GetCluster() string {
+	if x != nil {
+		return x.Cluster
+	}
+	return ""
+}
+
 func (x *Subscription) GetPart() uint32 {
 	if x != nil {
 		return x.Part
@@ -3766,7 +3794,7 @@ type Subscription_Cursor struct {
 }
 
 type Subscription_After struct {
-	// The commits after this timestamp, such as the `start_ts` of a scan.
+	// The commits after this timestamp, such as a snapshot's.
 	After uint64 `protobuf:"varint,4,opt,name=after,proto3,oneof"`
 }
 
@@ -4502,11 +4530,12 @@ const file_leasehold_v1_gateway_proto_rawDesc = "" +
 	"\tresponses\x18\x01 \x03(\v2\x16.leasehold.v1.ResponseR\tresponses\"3\n" +
 	"\x05Rerun\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x14\n" +
-	"\x05state\x18\x02 \x01(\fR\x05state\"e\n" +
+	"\x05state\x18\x02 \x01(\fR\x05state\"\x7f\n" +
 	"\bSnapshot\x12\"\n" +
 	"\ttimestamp\x18\x01 \x01(\x04B\x020\x01H\x00R\ttimestamp\x12\x19\n" +
 	"\aunix_ms\x18\x02 \x01(\x04H\x00R\x06unixMs\x12\x14\n" +
-	"\x04name\x18\x03 \x01(\tH\x00R\x04nameB\x04\n" +
+	"\x04name\x18\x03 \x01(\tH\x00R\x04name\x12\x18\n" +
+	"\acluster\x18\x04 \x01(\tR\aclusterB\x04\n" +
 	"\x02at\"D\n" +
 	"\x04Keep\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1c\n" +
@@ -4632,7 +4661,7 @@ const file_leasehold_v1_gateway_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12-\n" +
 	"\x06absent\x18\x02 \x01(\v2\x13.leasehold.v1.EmptyH\x00R\x06absent\x12\x18\n" +
 	"\x06equals\x18\x03 \x01(\fH\x00R\x06equalsB\b\n" +
-	"\x06expect\"\x99\x04\n" +
+	"\x06expect\"\xb3\x04\n" +
 	"\bResponse\x12(\n" +
 	"\x04ping\x18\x01 \x01(\v2\x12.leasehold.v1.PingH\x00R\x04ping\x12(\n" +
 	"\x04rows\x18\x02 \x01(\v2\x12.leasehold.v1.RowsH\x00R\x04rows\x12\x1f\n" +
@@ -4647,7 +4676,8 @@ const file_leasehold_v1_gateway_proto_rawDesc = "" +
 	"\x05token\x18\b \x01(\tR\x05token\x12)\n" +
 	"\x05lease\x18\v \x01(\v2\x13.leasehold.v1.LeaseR\x05lease\x12\x16\n" +
 	"\x06stream\x18\f \x01(\rR\x06stream\x12,\n" +
-	"\x06waited\x18\r \x01(\v2\x14.leasehold.v1.WaitedR\x06waitedB\x06\n" +
+	"\x06waited\x18\r \x01(\v2\x14.leasehold.v1.WaitedR\x06waited\x12\x18\n" +
+	"\acluster\x18\x14 \x01(\tR\aclusterB\x06\n" +
 	"\x04kind\"X\n" +
 	"\x06Waited\x12\x0e\n" +
 	"\x02ms\x18\x01 \x01(\rR\x02ms\x12\x10\n" +
@@ -4720,12 +4750,13 @@ const file_leasehold_v1_gateway_proto_rawDesc = "" +
 	"\tCOMMITTED\x10\x01\x12\x0f\n" +
 	"\vROLLED_BACK\x10\x02\x12\r\n" +
 	"\tUNDECIDED\x10\x03\x12\v\n" +
-	"\aTOO_OLD\x10\x04\"\xa1\x03\n" +
+	"\aTOO_OLD\x10\x04\"\xbb\x03\n" +
 	"\fSubscription\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x15\n" +
 	"\x03end\x18\x02 \x01(\fH\x01R\x03end\x88\x01\x01\x12\x18\n" +
 	"\x06cursor\x18\x03 \x01(\tH\x00R\x06cursor\x12\x1a\n" +
-	"\x05after\x18\x04 \x01(\x04B\x020\x01H\x00R\x05after\x12\x12\n" +
+	"\x05after\x18\x04 \x01(\x04B\x020\x01H\x00R\x05after\x12\x18\n" +
+	"\acluster\x18\x0f \x01(\tR\acluster\x12\x12\n" +
 	"\x04part\x18\x05 \x01(\rR\x04part\x12\x14\n" +
 	"\x05parts\x18\x06 \x01(\rR\x05parts\x12\x12\n" +
 	"\x04name\x18\a \x01(\tR\x04name\x12\x17\n" +

@@ -53,7 +53,9 @@ Before the restore a new cluster knows of no other, and takes any number that it
 **Tests.** `a_timestamp_of_the_old_cluster_is_refused_after_a_restore` and the three after it, `an_unsafe_recovery_forgets_no_restore`, and those in `meta/src/foreign.rs`.
 `a_timestamp_of_a_cluster_that_was_ahead_of_the_line_is_refused_when_the_new_one_reaches_it` replaces a test that asked for a higher leap, which no design without a clock can give.
 
-## What is open
+## What that left open
+
+[A later fix](old-timestamp-passes.md) ended both, and took the check, the command and their tests away.
 
 If the leap has fallen short, an old timestamp still passes once an operator has given the word, and once in 32,768 before. Until the word, 30,000 transactions can commit without the meta group, and not 65,000.
 I first wrote both into the fault model. They are known issues, each with a test that is expected to fail. No small change ends either:

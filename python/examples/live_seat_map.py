@@ -21,12 +21,12 @@ def draw(sold: dict[bytes, bytes]) -> None:
 
 with leasehold.Client() as db:
     db.put(SEATS + "1", "ann")
-    with db.transaction() as txn:
-        sold, scanned_at = dict(txn.scan(prefix=SEATS)), txn.start_ts()
+    with db.snapshot() as now:
+        sold, scanned_at, cluster = dict(now.scan(prefix=SEATS)), now.timestamp, now.cluster
     draw(sold)
 
     threading.Thread(target=box_office, args=[db]).start()
-    with db.watch(prefix=SEATS, since=scanned_at) as commits:
+    with db.watch(prefix=SEATS, since=scanned_at, cluster=cluster) as commits:
         for _ in range(2):  # a real map goes on for ever, and scans again after TooOld
             for seat, buyer in next(commits).writes:
                 if buyer is None:

@@ -5,7 +5,7 @@ import { Link } from "./link.js";
 import { noteCommit } from "./order.js";
 import * as pb from "./protocol.js";
 import { randomId } from "./random.js";
-import { type NamedSnapshot, Snapshot, snapshotOf } from "./snapshot.js";
+import { type NamedSnapshot, OpenSnapshots, Snapshot, snapshotOf } from "./snapshot.js";
 import { sleep } from "./time.js";
 import { Transaction } from "./transaction.js";
 import {
@@ -74,6 +74,8 @@ export interface RunOptions extends TransactionOptions {
 export interface SnapshotOptions extends CallOptions {
   /** A timestamp, a time, or the name of a snapshot that is kept. The default is now. */
   at?: bigint | Date | string;
+  /** The one that issued the timestamp. A restored cluster needs it, unless this client has a snapshot open there. */
+  cluster?: string;
 }
 
 export type Work<T> = (txn: Transaction) => Promise<T> | T;
@@ -91,6 +93,7 @@ const OUTCOMES: Partial<Record<pb.Outcome_State, Outcome>> = {
 /** Pings are answered from the event loop, so one that is blocked for a whole lease loses its locks. */
 export class Client {
   readonly #gateways: Gateways;
+  readonly #snapshots = new OpenSnapshots();
   readonly #settings: Settings;
 
   /** Connects at its first call. The default is `LEASEHOLD_GATEWAY`, or else `127.0.0.1:7500`. */
@@ -214,9 +217,18 @@ export class Client {
 
   /** Calls `read` once, with the committed state at one timestamp. That stays readable until it returns. */
   async snapshot<T>(read: (snapshot: Snapshot) => Promise<T> | T, options: SnapshotOptions = {}): Promise<T> {
-    checkWork(read, options, ["at", "signal"]);
-    const snapshot = snapshotOf(options.at);
-    const work: Work<T> = async (txn) => read(new Snapshot(txn, (await txn.call({ snapshot })).startTs ?? 0n));
+    checkWork(read, options, ["at", "cluster", "signal"]);
+    const at = snapshotOf(options.at);
+    const snapshot = { ...at, cluster: this.#snapshots.clusterOf(at.timestamp, options.cluster) };
+    const work: Work<T> = async (txn) => {
+      const opened = new Snapshot(txn, await txn.call({ snapshot }));
+      this.#snapshots.add(opened);
+      try {
+        return await read(opened);
+      } finally {
+        this.#snapshots.delete(opened);
+      }
+    };
     // It has no locks, so a pause need not end it.
     return this.transaction(work, { leaseMs: 600_000, signal: options.signal });
   }
@@ -242,7 +254,7 @@ export class Client {
 
   /** The commits to a range. Without `since` or a known `name`, those from when this resolves. */
   watch(options: WatchOptions = {}): Promise<Watch> {
-    return Watch.open(this.#gateways, options);
+    return Watch.open(this.#gateways, this.#snapshots, options);
   }
 
   /** What became of a transaction, whichever client ran it. */

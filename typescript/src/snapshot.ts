@@ -18,11 +18,14 @@ export interface NamedSnapshot {
 export class Snapshot {
   readonly #reader: Transaction;
   readonly timestamp: bigint;
+  /** The one that issued the timestamp. Save the two together. */
+  readonly cluster: string;
 
   /** @internal */
-  constructor(reader: Transaction, timestamp: bigint) {
+  constructor(reader: Transaction, opened: pb.Response) {
     this.#reader = reader;
-    this.timestamp = timestamp;
+    this.timestamp = opened.startTs ?? 0n;
+    this.cluster = opened.cluster;
   }
 
   get(key: Data): Promise<Buffer | null> {
@@ -50,7 +53,15 @@ export class Snapshot {
 }
 
 /** @internal */
-export function snapshotOf(given: unknown): pb.Snapshot {
+export class OpenSnapshots extends Set<Snapshot> {
+  /** Where a timestamp is from, if the application has said so or has a snapshot open there. */
+  clusterOf(timestamp: bigint | undefined, given: unknown): string {
+    return text("cluster", given ?? "") || ([...this].find((one) => one.timestamp === timestamp)?.cluster ?? "");
+  }
+}
+
+/** @internal */
+export function snapshotOf(given: unknown): Omit<pb.Snapshot, "cluster"> {
   // A timestamp that has been through JSON is a string of digits, which no name is.
   const at = typeof given === "string" && /^\d+$/.test(given) ? BigInt(given) : given;
   if (at === undefined) return {};

@@ -11,6 +11,7 @@ import { Feed } from "./feed.js";
 import type { Gateways } from "./gateways.js";
 import { errorOf } from "./kinds.js";
 import * as pb from "./protocol.js";
+import type { OpenSnapshots } from "./snapshot.js";
 import { now, sleep, waitAtMost } from "./time.js";
 import { checkOptions, count, flag, milliseconds, RANGE_OPTIONS, rangeOf, refuse, text } from "./values.js";
 import type { Range, Row } from "./values.js";
@@ -31,8 +32,10 @@ export interface Commit {
 }
 
 export interface WatchOptions extends Range {
-  /** A cursor, or a timestamp such as a scan's `startTs()`. */
+  /** A cursor, or a timestamp such as a snapshot's. */
   since?: string | bigint;
+  /** The one that issued the timestamp. A restored cluster needs it, unless this client has a snapshot open there. */
+  cluster?: string;
   /** Takes one of `parts` shares of the transactions, counted from zero. Order holds only within a share. */
   part?: number;
   parts?: number;
@@ -67,16 +70,16 @@ export class Watch implements AsyncIterableIterator<Commit> {
   #readers = 0;
   #closing: Promise<void> | undefined;
 
-  private constructor(gateways: Gateways, options: WatchOptions) {
+  private constructor(gateways: Gateways, snapshots: OpenSnapshots, options: WatchOptions) {
     this.#gateways = gateways;
-    this.#subscription = subscriptionOf(options, gateways);
+    this.#subscription = subscriptionOf(options, gateways, snapshots);
     this.#signal = options.signal;
     this.#feed = new Feed(gateways, this.#subscription, this.#stop.signal);
   }
 
   /** @internal */
-  static async open(gateways: Gateways, options: WatchOptions): Promise<Watch> {
-    const watch = new Watch(gateways, options);
+  static async open(gateways: Gateways, snapshots: OpenSnapshots, options: WatchOptions): Promise<Watch> {
+    const watch = new Watch(gateways, snapshots, options);
     gateways.checkOpen();
     options.signal?.throwIfAborted();
     options.signal?.addEventListener("abort", watch.#abort);
@@ -222,8 +225,18 @@ export class Watch implements AsyncIterableIterator<Commit> {
   }
 }
 
-function subscriptionOf(options: WatchOptions, gateways: Gateways): pb.Subscription {
-  checkOptions(options, [...RANGE_OPTIONS, "since", "part", "parts", "name", "keepMs", "manualAck", "signal"]);
+function subscriptionOf(options: WatchOptions, gateways: Gateways, snapshots: OpenSnapshots): pb.Subscription {
+  checkOptions(options, [
+    ...RANGE_OPTIONS,
+    "since",
+    "cluster",
+    "part",
+    "parts",
+    "name",
+    "keepMs",
+    "manualAck",
+    "signal",
+  ]);
   const [part, parts] = [count("part", options.part ?? 0), count("parts", options.parts ?? 1, 1)];
   if (part >= parts) throw new Invalid(`there is no part ${part} of ${parts}: they count from zero`);
   if (options.name === "") throw new Invalid("a watch's name cannot be empty");
@@ -234,10 +247,12 @@ function subscriptionOf(options: WatchOptions, gateways: Gateways): pb.Subscript
   const keepMs = BigInt(
     options.keepMs === undefined ? 0 : milliseconds("keepMs", options.keepMs, 1, Number.MAX_SAFE_INTEGER),
   );
+  const since = sinceOf(options.since);
   return {
     start,
     end,
-    ...sinceOf(options.since),
+    ...since,
+    cluster: snapshots.clusterOf(since.after, options.cluster),
     part,
     parts,
     name,

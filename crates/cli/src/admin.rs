@@ -52,11 +52,6 @@ pub enum Admin {
         #[command(flatten)]
         target: Target,
     },
-    /// After a restore, say that no application has a timestamp of the old cluster left. Commits' timestamps then work again
-    TrustTimestamps {
-        #[command(flatten)]
-        target: Target,
-    },
     /// Let a node serve from a disk that it cannot prove current. Acknowledged commits may be lost
     AcceptRisk {
         #[command(flatten)]
@@ -89,7 +84,6 @@ pub fn run(command: Admin) -> Result<ExitCode> {
         Admin::RemoveNode(args) => remove(&args.target.dialler()?, &args.node),
         Admin::LeadFrom { zones, target, .. } => lead_from(&target.dialler()?, zones.unwrap_or_default()),
         Admin::DropConsumer { name, target } => drop_consumer(&target.dialler()?, name),
-        Admin::TrustTimestamps { target } => trust_timestamps(&target.dialler()?),
         Admin::AcceptRisk { args, shard, intact, yes } => {
             accept_risk::run(&args.target.dialler()?, &args.node, shard, intact, yes)
         }
@@ -212,15 +206,6 @@ fn drop_consumer(dialler: &Dialler, name: String) -> Result<String> {
         "Dropped {}. If it still runs and is behind the history window, it fails as too old.",
         spell(&known.name)
     ))
-}
-
-fn trust_timestamps(dialler: &Dialler) -> Result<String> {
-    let restored = Survey::take(dialler)?.map.restored.0;
-    if !restored.is_in_doubt {
-        return Ok("The cluster trusts its timestamps already.".into());
-    }
-    tell_meta(dialler, Command::TrustTimestamps(leasehold_proto::format::New(restored.at)))?;
-    Ok("Watches and snapshots can begin at any timestamp since the restore.".into())
 }
 
 fn find(dialler: &Dialler, address: &str) -> Result<NodeId> {

@@ -91,7 +91,7 @@ pub enum Data {
         name: String,
         /// Take it as of a timestamp, or a time such as 00:00, within the history window
         #[arg(long, value_name = "TIME")]
-        at: Option<crate::backup::restore::until::Until>,
+        at: Option<crate::snapshots::When>,
         /// How long to keep it, up to 30 days
         #[arg(long, default_value = "24h", value_parser = flags::duration, value_name = "TIME")]
         keep: Duration,

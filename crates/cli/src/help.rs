@@ -10,7 +10,7 @@ const GROUPS: &[(&str, &[&str])] = &[
     ("Snapshots and the change feed", &["snapshot", "snapshots", "drop-snapshot", "watch", "drop-consumer"]),
     ("Inspect and intervene", &["status", "locks", "dashboard", "scrub", "abort"]),
     ("Grow, shrink and upgrade", &["add-node", "drain-node", "remove-node", "split", "lead-from", "finalize"]),
-    ("Back up and restore", &["backup", "restore", "trust-timestamps"]),
+    ("Back up and restore", &["backup", "restore"]),
     ("Measure and test", &["bench", "chaos", "check"]),
     ("Last resorts, which can LOSE DATA", &["accept-risk", "abandon-range", "abandon-shard", "reopen"]),
 ];

@@ -20,6 +20,7 @@ mod shell;
 mod snapshots;
 mod split;
 mod target;
+mod timestamps;
 mod watch;
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};

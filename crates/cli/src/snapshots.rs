@@ -1,19 +1,35 @@
 //! `leasehold snapshot`, `snapshots` and `drop-snapshot`, and the flags that choose a snapshot to read.
 
 use crate::backup::restore::until::Until;
-use crate::output;
 use crate::spelling::{self, spell};
+use crate::{output, timestamps};
 use anyhow::{Result, anyhow, ensure};
-use leasehold::{At, Client, Error, NamedSnapshot, Snapshot};
+use leasehold::{At, Client, ClusterTimestamp, Error, NamedSnapshot, Snapshot};
 use serde_json::json;
 use std::io;
+use std::str::FromStr;
 use std::time::Duration;
+
+/// The value of `--at`.
+#[derive(Clone, Copy)]
+pub enum When {
+    OfCluster(ClusterTimestamp),
+    Other(Until),
+}
+
+impl FromStr for When {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<When> {
+        timestamps::with_cluster(text).map_or_else(|| text.parse().map(When::Other), |at| at.map(When::OfCluster))
+    }
+}
 
 #[derive(clap::Args)]
 pub struct AsOf {
-    /// Read as of a timestamp, or a time such as 2027-01-06T00:00:00Z, "2027-01-06 00:00" or 00:00
+    /// Read as of a timestamp, TIMESTAMP@CLUSTER, or a time such as 2027-01-06T00:00:00Z, "2027-01-06 00:00" or 00:00
     #[arg(long, value_name = "TIME")]
-    at: Option<Until>,
+    at: Option<When>,
     /// Read the snapshot of this name
     #[arg(long, value_name = "NAME", value_parser = name, conflicts_with = "at")]
     snapshot: Option<String>,
@@ -41,28 +57,30 @@ impl AsOf {
     }
 }
 
-async fn open_at(db: &Client, at: Option<Until>) -> Result<Snapshot> {
-    let (at, said) = match at.map(Until::dated).transpose()? {
-        Some(Until::Timestamp(at)) => (At::Timestamp(at), at.to_string()),
-        Some(Until::Moment(moment)) => (At::Time(moment.into()), moment.to_string()),
-        Some(Until::TimeOfDay(_)) => unreachable!("it has been dated"),
+async fn open_at(db: &Client, at: Option<When>) -> Result<Snapshot> {
+    let (at, said) = match at {
+        Some(When::OfCluster(at)) => (at.into(), at.to_string()),
+        Some(When::Other(at)) => match at.dated()? {
+            Until::Timestamp(at) => (At::Timestamp(at), at.to_string()),
+            Until::Moment(moment) => (At::Time(moment.into()), moment.to_string()),
+            Until::TimeOfDay(_) => unreachable!("it has been dated"),
+        },
         None => return Ok(db.snapshot().await?),
     };
     let window = time(db.map().history_ms);
-    db.snapshot_at(at).await.map_err(|error| match error {
-        Error::TooOld if db.map().restored.0.is_in_doubt => anyhow!(error).context(format!(
-            "cannot read as of {said}, with a history window of {window}, or after a restore until `leasehold trust-timestamps`"
-        )),
-        Error::TooOld => anyhow!(error)
-            .context(format!("cannot read as of {said}, with a history window of {window}, or from before a restore")),
-        error => error.into(),
+    db.snapshot_at(at.clone()).await.map_err(|error| match (&error, at) {
+        (Error::TooOld, At::Timestamp(at)) if let Some(advice) = timestamps::advice(db, at) => advice,
+        (Error::TooOld, _) => {
+            anyhow!(error).context(format!("cannot read as of {said}, with a history window of {window}"))
+        }
+        _ => error.into(),
     })
 }
 
-pub async fn keep(db: &Client, name: &str, at: Option<Until>, keep: Duration, json: bool) -> Result<()> {
+pub async fn keep(db: &Client, name: &str, at: Option<When>, keep: Duration, json: bool) -> Result<()> {
     let snapshot = open_at(db, at).await?;
     snapshot.keep(name, Some(keep)).await?;
-    let at = snapshot.timestamp();
+    let at = timestamps::spell(db, snapshot.timestamp());
     Ok(if json { output::json(&json!({ "ok": true, "at": at })) } else { output::line(at) }?)
 }
 

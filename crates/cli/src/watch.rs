@@ -6,6 +6,7 @@ use crate::data::Common;
 use crate::output;
 use crate::spelling;
 use crate::target::{patiently, runtime};
+use crate::timestamps;
 use anyhow::{Context, Result, ensure};
 use leasehold::{Client, Committed, Cursor, Error, Key, Range, Since, Timestamp, WatchOptions};
 use leasehold_flags as flags;
@@ -43,7 +44,7 @@ pub struct Args {
     /// Only the writes to keys that start with this
     #[arg(value_parser = spelling::parse)]
     prefix: Option<Key>,
-    /// Go on after the line that had this cursor, or after a timestamp [default: where --name left off, or now]
+    /// Go on after the line that had this cursor, or after a timestamp or TIMESTAMP@CLUSTER [default: where --name left off, or now]
     #[arg(long, value_name = "CURSOR", value_parser = since)]
     from: Option<Since>,
     /// Have the cluster remember how far this consumer has come, and keep its history while it is away
@@ -63,6 +64,9 @@ pub struct Args {
 }
 
 fn since(text: &str) -> Result<Since> {
+    if let Some(at) = timestamps::with_cluster(text) {
+        return at.map(Since::from);
+    }
     let text = leasehold_flags::json::unquoted(text);
     let after = || text.parse().ok().map(|at| Timestamp(at).into());
     text.parse::<Cursor>().ok().map(Since::from).or_else(after).context("expected a line's cursor, or a timestamp")
@@ -128,6 +132,12 @@ async fn print(args: &Args, printing: &Printing) -> Result<ExitCode> {
     let options = args.from.into_iter().fold(args.name.iter().fold(options, WatchOptions::name), WatchOptions::since);
     let watch = match patiently(async || db.watch_with(range.clone(), options.clone()).await).await {
         Err(error @ Error::TooOld) if args.name.is_some() && args.from.is_none() => return Err(error).context(LOST),
+        Err(Error::TooOld)
+            if let Some(Since::After(at)) = args.from
+                && let Some(advice) = timestamps::advice(db, at) =>
+        {
+            return Err(advice);
+        }
         opened => opened?,
     };
     // A reader that has left may not have handled its last lines, so only a signal acknowledges those.

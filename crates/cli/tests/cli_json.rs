@@ -23,7 +23,6 @@ fn an_old_clusters_timestamps_and_large_amounts_are_strings() {
     let site = Site::start(1, 2);
     std::fs::write(site.folder.path().join("aged"), AGED).unwrap();
     let mut printed = vec![site.report(&["restore", "aged"])];
-    site.ok(&["trust-timestamps"]);
     let mut follower = Talk::start(site.command(&["backup", "--follow", "kept", "--json"]));
     printed.push(follower.answer());
     let put = site.report(&["put", "left", &i64::MAX.to_string()]);
@@ -37,7 +36,9 @@ fn an_old_clusters_timestamps_and_large_amounts_are_strings() {
 
     // With its quotes, as `jq .commit_ts` prints it.
     let quoted = put["commit_ts"].to_string();
-    let seen = Talk::start(site.command(&["watch", "--json", "--from", &quoted])).answer();
+    let from = format!("{quoted}@{}", site.report(&["status"])["cluster"]);
+    assert!(site.refused(&["watch", "--from", &quoted]).contains(&from.replace('"', "")));
+    let seen = Talk::start(site.command(&["watch", "--json", "--from", &from])).answer();
     assert_eq!(seen["commit_ts"], commit["commit_ts"]);
     let check = ["restore", "kept", "--check", "--until", &quoted, "--json"];
     let checked = eventually(|| site.run(&check), |ran| ran.code == 0).lines().remove(0);

@@ -1,6 +1,7 @@
 //! A connection to a cluster.
 
 use crate::driver::{Driver, LINGER};
+use crate::own::OpenSnapshots;
 use crate::pool::Pool;
 use crate::refusals::Reports;
 use crate::session::{Session, ask};
@@ -22,12 +23,15 @@ pub struct Client {
     shared: Arc<Shared>,
     /// `None` unless they are limited.
     pub(crate) permissions: Option<Arc<Permissions>>,
+    /// It serves one of a gateway's applications.
+    is_lent: bool,
 }
 
 struct Shared {
     pool: Pool,
     hubs: Hubs,
     consumers: Consumers,
+    snapshots: OpenSnapshots,
     retries: RetryBudget,
     reports: Reports,
     settings: ClientBuilder,
@@ -65,10 +69,12 @@ impl Client {
     pub(crate) fn new(pool: Pool, settings: ClientBuilder) -> Client {
         Client {
             permissions: pool.drivers[0].dialer.permissions(),
+            is_lent: false,
             shared: Arc::new(Shared {
                 pool,
                 hubs: Hubs::default(),
                 consumers: Consumers::default(),
+                snapshots: OpenSnapshots::default(),
                 retries: RetryBudget::default(),
                 reports: Reports::default(),
                 settings,
@@ -79,7 +85,11 @@ impl Client {
     /// A clone that may do only this, for a gateway's application. This client's own certificate must have no limits.
     #[doc(hidden)]
     pub fn limited_to(&self, permissions: &Arc<Permissions>) -> Client {
-        Client { shared: self.shared.clone(), permissions: permissions.is_limited().then(|| permissions.clone()) }
+        Client {
+            shared: self.shared.clone(),
+            permissions: permissions.is_limited().then(|| permissions.clone()),
+            is_lent: true,
+        }
     }
 
     pub(crate) fn pool(&self) -> &Pool {
@@ -94,13 +104,22 @@ impl Client {
         &self.shared.consumers
     }
 
+    /// A gateway has none, since one application's snapshot says nothing of another's number.
+    pub(crate) fn open_snapshots(&self) -> Option<&OpenSnapshots> {
+        (!self.is_lent).then_some(&self.shared.snapshots)
+    }
+
     pub(crate) fn reports(&self) -> &Reports {
         &self.shared.reports
     }
 
     /// With the permissions of the client's own certificate.
     pub(crate) fn unconfined(&self) -> Client {
-        Client { shared: self.shared.clone(), permissions: self.pool().drivers[0].dialer.permissions() }
+        Client {
+            shared: self.shared.clone(),
+            permissions: self.pool().drivers[0].dialer.permissions(),
+            is_lent: self.is_lent,
+        }
     }
 
     pub(crate) fn driver(&self, handle: Handle) -> &Arc<Driver> {

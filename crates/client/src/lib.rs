@@ -25,6 +25,7 @@ mod failures;
 mod holds;
 mod link;
 mod load;
+mod own;
 mod past;
 mod pool;
 mod portions;
@@ -52,6 +53,7 @@ pub use leasehold_coordinator::{Doubt, Retry};
 pub use leasehold_proto as proto;
 pub use leasehold_proto::{AbortReason, Bytes, Expect, Holder, Key, NamedSnapshot, Overload, Timestamp, Value, limits};
 pub use load::Loader;
+pub use own::ClusterTimestamp;
 pub use past::At;
 #[doc(hidden)]
 pub use portions::{Called, Portion};

@@ -1,6 +1,6 @@
 //! Snapshots of the past, and those that the cluster keeps under a name.
 
-use crate::{Client, Error, NamedSnapshot, Result, Snapshot, Timestamp};
+use crate::{Client, ClusterTimestamp, Error, NamedSnapshot, Result, Snapshot, Timestamp};
 use leasehold_coordinator::Op;
 use leasehold_proto::format::New;
 use leasehold_proto::limits::MAX_NAME_BYTES;
@@ -10,10 +10,12 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 /// Each further try of a `keep` takes an election, or a drop of the same name.
 const MOST_TRIES: usize = 16;
 
-/// Which snapshot to read. Also made from a [`Timestamp`] or a [`SystemTime`].
+/// Which snapshot to read. Also made from a [`Timestamp`], a [`ClusterTimestamp`] or a [`SystemTime`].
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum At {
+    /// A restored cluster takes it only while this client has a snapshot open there.
     Timestamp(Timestamp),
+    ClusterTimestamp(ClusterTimestamp),
     /// By the clock of the node that led the meta group then.
     Time(SystemTime),
     /// As given to [`Snapshot::keep`].
@@ -23,6 +25,12 @@ pub enum At {
 impl From<Timestamp> for At {
     fn from(at: Timestamp) -> At {
         At::Timestamp(at)
+    }
+}
+
+impl From<ClusterTimestamp> for At {
+    fn from(at: ClusterTimestamp) -> At {
+        At::ClusterTimestamp(at)
     }
 }
 
@@ -38,22 +46,12 @@ impl Client {
     /// for the future, an unknown name, or a time around which commits were made without the meta group.
     pub async fn snapshot_at(&self, at: impl Into<At>) -> Result<Snapshot> {
         let past = match at.into() {
-            At::Timestamp(at) => Past::Timestamp(self.own_timestamp(at).await?),
+            At::Timestamp(at) => Past::Timestamp(self.expect_own_bare(at).await?),
+            At::ClusterTimestamp(at) => Past::Timestamp(self.expect_own(at).await?),
             At::Time(time) => Past::Timestamp(self.timestamp_of(time).await?),
             At::Name(name) => Past::Name(name),
         };
         Snapshot::take(self, Op::StartAt(past)).await
-    }
-
-    /// Fails if an application's timestamp may be another cluster's.
-    pub(crate) async fn own_timestamp(&self, at: Timestamp) -> Result<Timestamp> {
-        if !self.has_format_8().await? {
-            return Ok(at);
-        }
-        match self.snapshot_call(SnapshotCall::Vouch(New(at))).await? {
-            Response::Done => Ok(at),
-            refusal => Err(refusal.into()),
-        }
     }
 
     async fn timestamp_of(&self, time: SystemTime) -> Result<Timestamp> {
@@ -116,7 +114,7 @@ impl Client {
         Err(Error::Unavailable("others keep dropping that name".into()))
     }
 
-    async fn snapshot_call(&self, call: SnapshotCall) -> Result<Response> {
+    pub(crate) async fn snapshot_call(&self, call: SnapshotCall) -> Result<Response> {
         let owner = self.permissions.as_ref().map_or(0, |permissions| permissions.owner());
         Ok(self.call_leader(META, Request::Snapshot(owner, Box::new(call))).await?.response)
     }
@@ -130,7 +128,7 @@ impl Snapshot {
             return Err(Error::Invalid(format!("a snapshot's name has 1 to {MAX_NAME_BYTES} bytes")));
         }
         let keep_ms = keep.map_or(DEFAULT_KEEP_MS, |keep| keep.as_millis().try_into().unwrap_or(u64::MAX));
-        let (db, at) = (&self.pin.client, self.timestamp());
+        let (db, at) = (self.client(), self.timestamp());
         db.change_name(NameChange { name: name.into(), at, keep_ms: Some(keep_ms), heard: db.timestamp().await? }).await
     }
 }

@@ -54,19 +54,35 @@ impl From<std::ops::RangeFull> for Range {
 /// The committed state at one timestamp, which stays readable while a clone of this lives.
 #[derive(Clone)]
 pub struct Snapshot {
-    pub(crate) pin: Arc<Session>,
+    pin: Arc<Pin>,
+}
+
+struct Pin {
+    session: Session,
     at: Timestamp,
+}
+
+impl Drop for Pin {
+    fn drop(&mut self) {
+        self.session.client.open_snapshots().inspect(|open| open.closed(self.at));
+    }
 }
 
 impl Snapshot {
     pub(crate) async fn take(client: &Client, start: Op) -> Result<Snapshot> {
         let mut session = Session::begin(client, Options { pinned: true, ..Options::default() })?;
         let at = ask!(session, start, Timestamp)?;
-        Ok(Snapshot { pin: Arc::new(session), at })
+        client.open_snapshots().inspect(|open| open.opened(at));
+        Ok(Snapshot { pin: Arc::new(Pin { session, at }) })
     }
 
+    pub(crate) fn client(&self) -> &Client {
+        &self.pin.session.client
+    }
+
+    /// Its client takes this for a watch or a snapshot while this one lives. For later, save [`Client::with_cluster`] of it.
     pub fn timestamp(&self) -> Timestamp {
-        self.at
+        self.pin.at
     }
 
     pub async fn get(&self, key: impl AsRef<[u8]>) -> Result<Option<Value>> {
@@ -115,7 +131,7 @@ impl Snapshot {
     }
 
     fn reader(&self) -> Result<Session> {
-        Session::begin(&self.pin.client, Options { pinned: true, start_ts: self.at, ..Options::default() })
+        Session::begin(self.client(), Options { pinned: true, start_ts: self.pin.at, ..Options::default() })
     }
 }
 

@@ -60,7 +60,10 @@ pub enum Error {
     #[error("unavailable: {0}")]
     Unavailable(String),
     /// Also for the handle of another cluster, from whose backup this one may have been restored.
-    #[error("the timestamp or outcome is older than the history that the store keeps, or is of another cluster")]
+    #[error(
+        "the timestamp or outcome is older than the history that the store keeps, or is of another cluster. A restored cluster \
+         takes no bare timestamp: pass a cursor, or the timestamp together with its `cluster`"
+    )]
     TooOld,
     /// The row is damaged on every replica that answers, or awaits a restore.
     /// With no key, that is a verdict or a record of the change feed.

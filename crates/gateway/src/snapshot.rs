@@ -6,7 +6,7 @@ use crate::link::{Gone, Link, Outbox};
 use crate::reads::Reader;
 use crate::scans::{Scans, mark_of};
 use crate::service::Service;
-use leasehold::{At, Client, Error, Snapshot, Timestamp};
+use leasehold::{At, Client, ClusterTimestamp, Error, Snapshot, Timestamp};
 use std::time::{Duration, UNIX_EPOCH};
 use tokio_stream::Stream;
 use tonic::Status;
@@ -22,7 +22,8 @@ pub async fn serve(
         Ok(snapshot) => snapshot,
         Err(error) => return Ok(error),
     };
-    link.send(Kind::StartTs(snapshot.timestamp().0).into()).await?;
+    let at = db.with_cluster(snapshot.timestamp());
+    link.send(Response { cluster: at.cluster(), ..Kind::StartTs(at.timestamp().0).into() }).await?;
     let mut scans = Scans::new(write_room.clone());
     loop {
         let Request { call, mut writes, .. } = link.next().await?.request;
@@ -39,7 +40,8 @@ pub async fn serve(
 async fn take(db: &Client, call: api::Snapshot) -> leasehold::Result<Snapshot> {
     let at = match call.at {
         None => return db.snapshot().await,
-        Some(api::snapshot::At::Timestamp(at)) => At::Timestamp(Timestamp(at)),
+        Some(api::snapshot::At::Timestamp(at)) if call.cluster.is_empty() => Timestamp(at).into(),
+        Some(api::snapshot::At::Timestamp(at)) => ClusterTimestamp::new(Timestamp(at), &call.cluster)?.into(),
         Some(api::snapshot::At::UnixMs(ms)) => At::Time(UNIX_EPOCH + Duration::from_millis(ms)),
         Some(api::snapshot::At::Name(name)) => At::Name(name),
     };

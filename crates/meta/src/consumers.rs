@@ -16,9 +16,10 @@
 //! begins, it counts as lost. A name that survives may have come further than its bookmark says, so all history that is
 //! left is kept for it. It may also have stepped back, so it too must say where it is.
 //!
-//! A restore from another cluster has lost all that cluster's names in the same way. One of them may have come here before the
-//! restore did, and been taken for a new one. So a name that began at the present is lost too. It may not have been
-//! told, and go on from a later cursor. Only a timestamp, as of a new snapshot, begins it anew.
+//! A restore from another cluster, of however few rows, has lost all that cluster's names in the same way. If this one takes that
+//! one's place, one of them may have come here before the restore did, and been taken for a new one. So a name that began at the
+//! present is then lost too. It may not have been told, and go on from a later cursor. Only a timestamp, as of a new snapshot,
+//! begins it anew.
 
 use super::shares::full_pool;
 use super::timeline::Timeline;
@@ -82,7 +83,7 @@ pub struct Bookmarks {
     floor: Timestamp,
     /// After an unsafe recovery that may have lost names: those that have been dropped since. Only they are known to be new.
     vacant: Option<BTreeSet<String>>,
-    /// When a restore from another cluster last began, or none. An earlier place may be in that cluster's feed.
+    /// When a restore from another cluster last began, or none.
     restored_at: Since<8, Timestamp>,
 }
 
@@ -214,9 +215,6 @@ impl Consumers {
         };
         let has_no_place = who.named && known.is_none_or(|known| known.forgotten);
         let origin = match (step, known.map(|known| known.origin.0)) {
-            (Subscribe::Open(Some(from)) | Subscribe::Reopen(from), _) if has_no_place && from.at < restored_at => {
-                return Response::TooOld;
-            }
             (Subscribe::Open(Some(_)), Some(Origin::Disproved)) => Origin::Stated,
             (Subscribe::Advance(..), Some(Origin::Disproved)) => return Response::Replaced,
             (_, Some(Origin::Disproved)) => return Response::TooOld,
@@ -342,9 +340,19 @@ impl Consumers {
         self.log(Update::UnsafelyRecovered(at));
     }
 
-    /// A restore is about to write another cluster's rows, all above this timestamp.
-    pub fn restored(&mut self, at: Timestamp) {
+    /// A restore that begins at this timestamp puts this cluster in another's place.
+    pub fn replaced(&mut self, at: Timestamp) {
         self.log(Update::Restored(New(at)));
+    }
+
+    /// The map's last restore began at this timestamp. If that is news, it has lost only the names that are unknown here.
+    pub fn notice_restore(&mut self, at: Timestamp) {
+        if at > self.bookmarks.restored_at.0 {
+            let mut own = self.bookmarks.consumers.clone();
+            own.retain(|_, it| it.origin.0 == Origin::Assumed);
+            self.replaced(at);
+            own.into_iter().for_each(|(id, consumer)| self.update(id, Some(consumer)));
+        }
     }
 
     /// History below this may have gone.
@@ -717,24 +725,36 @@ mod tests {
     }
 
     #[test]
-    fn after_a_restore_an_unknown_name_is_lost_until_it_gives_a_place_from_since_then() {
+    fn after_a_restore_an_unknown_name_is_lost_until_it_gives_a_place() {
         let (mut old, mut logged) = (with(&[]), Bookmarks::default());
         let elsewhere =
             |it: &mut Consumers| it.subscribe(who("outbox"), Subscribe::FromElsewhere(New(())), &time(HOUR), HOUR);
         assert_eq!(elsewhere(&mut old), Response::Done);
-        old.restored(at(2 * HOUR));
+        old.replaced(at(2 * HOUR));
         old.take_updates().into_iter().for_each(|update| logged.apply(update));
         let mut consumers = Consumers::new(logged, 600_000, 0);
         assert_eq!(elsewhere(&mut consumers), Response::TooOld);
-        for from in [Some(HOUR), None, Some(HOUR), None] {
-            assert_eq!(open(&mut consumers, "outbox", from, 3 * HOUR), None);
-        }
+        assert_eq!([(); 2].map(|()| open(&mut consumers, "outbox", None, 3 * HOUR)), [None; 2]);
         for from in [Some(2 * HOUR), None] {
             assert_eq!(open(&mut consumers, "outbox", from, 3 * HOUR), Some(place(2 * HOUR)));
         }
         // As when an interrupted restore is repeated.
-        consumers.restored(at(3 * HOUR));
+        consumers.replaced(at(3 * HOUR));
         assert_eq!(open(&mut consumers, "outbox", None, 4 * HOUR), Some(place(2 * HOUR)));
+    }
+
+    /// 0.5.0 noted such a restore only in the map.
+    #[test]
+    fn a_restore_of_some_rows_loses_the_unknown_names_and_no_other() {
+        let (mut old, mut logged) = (with(&[("own", HOUR)]), Bookmarks::default());
+        old.notice_restore(at(2 * HOUR));
+        assert_eq!(open(&mut old, "dropped", None, 2 * HOUR), None);
+        old.drop_all_parts("dropped".into(), 2 * HOUR);
+        old.take_updates().into_iter().for_each(|update| logged.apply(update));
+        let mut consumers = Consumers::new(logged, 600_000, 0);
+        consumers.notice_restore(at(2 * HOUR));
+        let begins = ["own", "outbox", "dropped"].map(|name| open(&mut consumers, name, None, 3 * HOUR));
+        assert_eq!(begins, [Some(place(HOUR)), None, Some(place(3 * HOUR))]);
     }
 
     #[test]
@@ -744,7 +764,7 @@ mod tests {
         // Its stream has broken once.
         assert_eq!(open(&mut consumers, "early", Some(HOUR), HOUR), Some(place(HOUR)));
         advance(&mut consumers, "busy", 2 * HOUR, 2 * HOUR);
-        consumers.restored(at(3 * HOUR));
+        consumers.replaced(at(3 * HOUR));
         for (name, kept) in [("early", None), ("busy", None), ("backup", Some(HOUR))] {
             assert_eq!(open(&mut consumers, name, None, 4 * HOUR), kept.map(place), "{name}");
         }

@@ -287,7 +287,7 @@ impl Leader {
     }
 
     fn issue(&mut self, micros: u64) -> Timestamp {
-        let (at, bound) = self.oracle.issue(micros, |at| foreign::checked(&self.map, at));
+        let (at, bound) = self.oracle.issue(micros);
         self.effects.extend(bound.map(Effect::Bound));
         at
     }
@@ -418,6 +418,7 @@ impl Machine for Meta {
 
     fn request(&mut self, cx: &Context, from: ReplyTo, request: Request, _: Layout) -> Result {
         let Some(leader) = &mut self.leader else { return Ok(()) };
+        leader.consumers.notice_restore(leader.map.restored.0.at);
         let response = match request {
             Request::Timestamp => match leader.timestamp(cx) {
                 Some(at) => Response::Timestamp(at),

@@ -59,12 +59,11 @@ impl Oracle {
         self.began.0.saturating_add(micros.saturating_sub(self.began.1))
     }
 
-    /// A timestamp, and perhaps a new bound. The timestamp may leave once a bound above it is committed. `step` chooses among
-    /// the steps of a new one.
-    pub fn issue(&mut self, micros: u64, step: impl Fn(Timestamp) -> Timestamp) -> (Timestamp, Option<u64>) {
+    /// A timestamp, and perhaps a new bound. The timestamp may leave once a bound above it is committed.
+    pub fn issue(&mut self, micros: u64) -> (Timestamp, Option<u64>) {
         if !std::mem::replace(&mut self.unsent, true) {
             let passed = self.last.max(Timestamp::from_tick(self.clock(micros))).last_step();
-            self.last = step(Timestamp(passed.0.saturating_add(1)));
+            self.last = Timestamp(passed.0.saturating_add(1));
         }
         if self.last.tick() > self.clock(micros).saturating_add(STEADY_MICROS) {
             self.steady_after = self.last;
@@ -90,11 +89,10 @@ impl Oracle {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use std::convert::identity;
 
     fn issue(oracle: &mut Oracle, micros: u64) -> (Timestamp, Option<u64>) {
         oracle.end_round();
-        oracle.issue(micros, identity)
+        oracle.issue(micros)
     }
 
     #[test]
@@ -104,7 +102,7 @@ mod tests {
         let (second, none) = issue(&mut oracle, 9_000_000);
         let (last, _) = issue(&mut oracle, 9_499_900);
         assert!(first.last_step() < second && second < last && none.is_none());
-        assert!(Oracle::new(bound.unwrap(), 5).issue(5, identity).0 > last.last_step());
+        assert!(Oracle::new(bound.unwrap(), 5).issue(5).0 > last.last_step());
     }
 
     #[test]
@@ -126,9 +124,9 @@ mod tests {
     #[test]
     fn what_it_skips_for_a_shard_is_not_added_to_its_clock() {
         let mut oracle = Oracle::new(1, 0);
-        oracle.issue(0, identity);
+        oracle.issue(0);
         oracle.advance(Timestamp::from_tick(500_000));
-        assert_eq!(oracle.issue(0, identity).0.tick() / 1_000, 500);
+        assert_eq!(oracle.issue(0).0.tick() / 1_000, 500);
         assert_eq!(issue(&mut oracle, 2_000_000).0.tick() / 1_000, 2_000);
     }
 }

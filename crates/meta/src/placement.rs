@@ -48,10 +48,9 @@ pub fn command(map: &mut ClusterMap, command: Command) -> Result<(), String> {
         }
         Command::Finalize(format) => map.format = map.format.max(format),
         Command::LeadFrom(format::New(zones)) => map.set_lead_zones(zones).map_err(|why| why.to_string())?,
-        Command::TrustTimestamps(format::New(at)) if at != map.restored.0.at => {
-            return Err("another restore has begun meanwhile".into());
+        Command::TrustTimestamps(_) => {
+            return Err("`trust-timestamps` is gone: give each timestamp with its cluster, as TIMESTAMP@CLUSTER".into());
         }
-        Command::TrustTimestamps(_) => map.restored.0.is_in_doubt = false,
         _ => return Err("that command does not change the map".into()),
     }
     Ok(())

@@ -44,7 +44,7 @@ pub enum Command {
     Admit(crate::format::New<8, crate::ClusterName>),
     /// To [`crate::META`]: the zones that should lead, the best first. With none, any may.
     LeadFrom(crate::format::New<8, Vec<String>>),
-    /// To [`crate::META`]: no application has another cluster's timestamp from before the restore that began at this one.
+    /// Only 0.5.0 sends it, and it is refused.
     TrustTimestamps(crate::format::New<8, crate::Timestamp>),
 }
 

@@ -251,7 +251,7 @@ pub enum Subscribe {
     /// [`Subscribe::Advance`] by one that began past commits which are not acknowledged. It adds the quiet stretch from where
     /// it began, which keeps that cursor good and acknowledges nothing.
     AdvanceAhead(crate::format::New<7, (Bookmark, Timestamp, Bookmark)>),
-    /// By one whose cursor is another cluster's. It changes nothing. The answer is `TooOld` if this cluster has been restored
+    /// By a client of 0.5.0 whose cursor is another cluster's. It changes nothing. The answer is `TooOld` if this cluster has been restored
     /// from another, and otherwise `Done`.
     FromElsewhere(crate::format::New<8>),
 }

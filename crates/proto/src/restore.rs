@@ -27,7 +27,7 @@ pub struct Restores {
 pub struct ForeignBackup {
     /// The highest timestamp in it.
     pub last: Timestamp,
-    /// All of it is restored, so its cluster's consumers may come here. They are lost.
+    /// All of it is restored, or this cluster has no rows. So its cluster's consumers may have come here already.
     pub is_whole: bool,
 }
 

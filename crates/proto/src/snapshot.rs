@@ -68,8 +68,8 @@ pub enum SnapshotCall {
     List,
     /// `Keep` or `Drop`, of which a late copy undoes no later call.
     Change(New<7, NameChange>),
-    /// For a timestamp that an application has brought: [`crate::Response::Done`] if it is this cluster's. Any other is `TooOld` in
-    /// a cluster that has restored another's backup, and otherwise `Invalid`.
+    /// For a bare timestamp that an application has brought: `TooOld` in a cluster that has restored another's backup. Otherwise
+    /// [`crate::Response::Done`], or `Invalid` for the future.
     Vouch(New<8, Timestamp>),
 }
 

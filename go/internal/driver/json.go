@@ -96,7 +96,7 @@ func (a args) at() leasehold.At {
 	case err == nil:
 		return leasehold.AtTime(when)
 	case a.timestamp("at") != 0:
-		return leasehold.AtTimestamp(a.timestamp("at"))
+		return leasehold.AtTimestampOf(a.timestamp("at"), a.text("cluster"))
 	}
 	return leasehold.AtName(a.text("at"))
 }

@@ -189,6 +189,7 @@ func onClient(ctx context.Context, db *leasehold.Client, r request) (any, error)
 		options := leasehold.WatchOptions{
 			Name: with.text("name"), Keep: with.duration("keep_ms"), ManualAck: with["manual_ack"] == true,
 			Part: uint32(with.number("part")), Parts: uint32(with.number("parts")), After: with.timestamp("since"),
+			Cluster: with.text("cluster"),
 		}
 		if options.After == 0 {
 			options.Since = with.text("since")
@@ -231,6 +232,8 @@ func onBlock(ctx context.Context, on *block, call string, with args) (any, error
 		return keep(scan(next), nil)
 	case "timestamp":
 		return on.reads.(*leasehold.Snapshot).Timestamp, nil
+	case "cluster":
+		return on.reads.(*leasehold.Snapshot).Cluster, nil
 	case "keep":
 		length := 24 * time.Hour
 		if with.has("keep_ms") {

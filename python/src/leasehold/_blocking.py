@@ -248,7 +248,7 @@ class Snapshot:
     """The committed state at one timestamp, until it is closed or dropped. It takes one call at a time."""
 
     def __init__(self, inner: aio.Snapshot) -> None:
-        self._inner, self.timestamp = inner, inner.timestamp
+        self._inner, self.timestamp, self.cluster = inner, inner.timestamp, inner.cluster
         reader = Transaction(inner._reader)
         self.get, self.batch_get = reader.get, reader.batch_get
         self.scan, self.scan_iter = reader.scan, reader.scan_iter

@@ -3,6 +3,7 @@
 import dataclasses
 import datetime
 import math
+import weakref
 from collections.abc import AsyncIterator, Iterable
 from typing import Self
 
@@ -30,8 +31,12 @@ class NamedSnapshot:
 class Snapshot:
     """It stays readable until it is closed or dropped, and takes one call at a time."""
 
-    def __init__(self, reader: Transaction, timestamp: int) -> None:
-        self._reader, self.timestamp = reader, timestamp
+    def __init__(self, reader: Transaction, opened: pb.Response, others: "OpenSnapshots") -> None:
+        self._reader, self._others = reader, others
+        self.timestamp: int = opened.start_ts
+        self.cluster: str = opened.cluster
+        """The one that issued the timestamp. Save the two together."""
+        others.add(self)
 
     async def __aenter__(self) -> Self:
         return self
@@ -73,7 +78,16 @@ class Snapshot:
         await self._reader._call(pb.Request(keep=pb.Keep(name=name, keep_ms=keep_ms)))
 
     async def close(self) -> None:
+        self._others.discard(self)
         await self._reader.rollback()
+
+
+class OpenSnapshots(weakref.WeakSet[Snapshot]):
+    def name_cluster(self, message: pb.Snapshot | pb.Subscription, timestamp: int, given: str | None) -> None:
+        """Says where the message's timestamp is from, if the application has said so or has a snapshot open there."""
+        if not isinstance(given, str | None):
+            raise errors.Invalid(f"cluster must be a cluster's name, not {given!r}")
+        message.cluster = given or next((one.cluster for one in self if one.timestamp == timestamp), "")
 
 
 def snapshot_of(at: At) -> pb.Snapshot:

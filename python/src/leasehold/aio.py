@@ -10,7 +10,7 @@ from typing import Self, TypeVar
 from leasehold import errors
 from leasehold._gateways import Gateways, endpoints_of
 from leasehold._retry import Retries
-from leasehold._snapshot import At, NamedSnapshot, Snapshot, snapshot_of
+from leasehold._snapshot import At, NamedSnapshot, OpenSnapshots, Snapshot, snapshot_of
 from leasehold._transaction import Transaction
 from leasehold._values import Data, FoundHold, Outcome, add_of, delete_of, encode, milliseconds, put_of, scan_of
 from leasehold._watch import Watch, subscription_of
@@ -42,6 +42,7 @@ class Client:
     ) -> None:
         self._gateways = Gateways(endpoints_of(gateways, tls), timeout)
         self._name, self._lease, self._lock_wait, self._max_hold = name, lease, lock_wait, max_hold
+        self._snapshots = OpenSnapshots()
 
     async def __aenter__(self) -> Self:
         return self
@@ -106,11 +107,16 @@ class Client:
         async with self.transaction() as txn:
             return await txn.get(key)
 
-    async def snapshot(self, at: At = None) -> Snapshot:
-        """The committed state now, or `at` a timestamp, a time with a zone, or the name of a snapshot that is kept."""
+    async def snapshot(self, at: At = None, *, cluster: str | None = None) -> Snapshot:
+        """The committed state now, or `at` a timestamp, a time with a zone, or the name of a snapshot that is kept.
+
+        A restored cluster takes a timestamp only with its `cluster`, or while this client has a snapshot open there.
+        """
+        call = snapshot_of(at)
+        self._snapshots.name_cluster(call, call.timestamp, cluster)
         # It has no locks, so a pause need not end it.
         reader = self.transaction(lease=600)
-        return Snapshot(reader, (await reader._call(pb.Request(snapshot=snapshot_of(at))))[0].start_ts)
+        return Snapshot(reader, (await reader._call(pb.Request(snapshot=call)))[0], self._snapshots)
 
     async def snapshots(self) -> list[NamedSnapshot]:
         """Those that have been given a name."""
@@ -161,13 +167,16 @@ class Client:
         *,
         prefix: Data | None = None,
         since: str | int | None = None,
+        cluster: str | None = None,
         part: int = 0,
         parts: int = 1,
         name: str | None = None,
         keep: float | None = None,
         manual_ack: bool = False,
     ) -> Watch:
-        """The commits to a range, as in `scan`: from now, or `since` a cursor or a transaction's `start_ts`.
+        """The commits to a range, as in `scan`: from now, or `since` a cursor or a timestamp.
+
+        A timestamp may need its `cluster`, as in `snapshot`.
 
         Consumers that each take one `part` of `parts` share the transactions, and order holds only within a share.
 
@@ -176,6 +185,7 @@ class Client:
         unless `manual_ack` leaves that to `Watch.acknowledge`.
         """
         settings = subscription_of(scan_of(start, end, prefix, None), since, part, parts, name, keep)
+        self._snapshots.name_cluster(settings, settings.after, cluster)
         settings.manual_ack = bool(name and manual_ack)
         if name:
             await self._gateways.flush_bookmarks(name)

@@ -150,7 +150,7 @@ fn read_tables(frozen: &mut Option<Frozen>, scan: &Scan, rows: &mut Rows) -> Nex
 /// A snapshot of a half-restored cluster is read as it is. It has the restore's marker, so its backup never passes for whole.
 async fn read_page(db: &Client, portion: Portion, scan: &Scan) -> Result<Called> {
     let called = db.call_portion(portion, Request::Scan(scan.clone())).await?;
-    let marker = async { db.snapshot_at(scan.at).await?.get(RESTORE_MARKER).await };
+    let marker = async { db.snapshot_at(db.with_cluster(scan.at)).await?.get(RESTORE_MARKER).await };
     if matches!(&called, Called::Answered(it) if matches!(**it, Response::Damaged { .. } | Response::TooOld))
         && db.is_operator()
         && matches!(marker.await, Ok(Some(_)))

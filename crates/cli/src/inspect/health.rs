@@ -285,10 +285,7 @@ impl Health {
             serving,
             healthy: problems.is_empty(),
             problems,
-            hints: super::hints::of(&survey.map, &shards)
-                .into_iter()
-                .chain(survey.map.restored.0.is_in_doubt.then(super::restore::doubt))
-                .collect(),
+            hints: super::hints::of(&survey.map, &shards),
             zones: zones::list(survey, &nodes),
             lead_from: survey.map.lead_zones().iter().map(spell).collect(),
             nodes,

@@ -71,14 +71,6 @@ fn names(survey: &Survey) -> impl Iterator<Item = &str> {
     survey.leader(META).into_iter().flat_map(|(_, it)| &it.activity.snapshots).map(|kept| &*kept.name)
 }
 
-/// Of a cluster that has restored another's backup.
-pub fn doubt() -> Problem {
-    Problem {
-        what: "After the restore, a watch or snapshot at a commit's timestamp is too old, since it may be the old cluster's.".into(),
-        advice: "Once no application has a timestamp of that cluster left, run `leasehold trust-timestamps`.".into(),
-    }
-}
-
 /// For `finalize`. A restore of 0.4.1 or earlier has no record, so this release could not go on with it.
 pub fn without_record(survey: &mut Survey) -> Vec<String> {
     if survey.map.format >= 8 {

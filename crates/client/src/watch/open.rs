@@ -7,10 +7,10 @@
 use super::reader::Reader;
 use super::{Consumer, Watch, WatchMemory};
 use crate::driver::micros;
-use crate::{Client, Cursor, Error, Range, Result, Timestamp};
+use crate::{Client, ClusterTimestamp, Cursor, Error, Range, Result, Timestamp};
 use leasehold_coordinator::Subscription;
-use leasehold_proto::format::{self, New};
-use leasehold_proto::{ClusterMap, DEFAULT_KEEP_MS, Ranges, Request, Response, Subscribe, Subscriber, limits};
+use leasehold_proto::format;
+use leasehold_proto::{ClusterMap, DEFAULT_KEEP_MS, Ranges, Response, Subscriber, limits};
 use std::sync::Arc;
 use std::time::Duration;
 use tokio::time::{Instant, timeout};
@@ -20,14 +20,23 @@ use tokio::time::{Instant, timeout};
 pub enum Since {
     /// With every commit that is asked for once [`Client::watch`] has returned.
     Now,
-    /// With the commits that a snapshot at this timestamp does not show.
+    /// With the commits that a snapshot at this timestamp does not show. A restored cluster takes it only while this client has
+    /// such a snapshot open.
     After(Timestamp),
+    /// The same, on any cluster.
+    ClusterTimestamp(ClusterTimestamp),
     Cursor(Cursor),
 }
 
 impl From<Timestamp> for Since {
     fn from(at: Timestamp) -> Since {
         Since::After(at)
+    }
+}
+
+impl From<ClusterTimestamp> for Since {
+    fn from(at: ClusterTimestamp) -> Since {
+        Since::ClusterTimestamp(at)
     }
 }
 
@@ -197,10 +206,11 @@ impl Client {
         let from = match options.since {
             None if who.named => None,
             None | Some(Since::Now) => Some(Cursor::after(map.cluster, self.timestamp().await?)),
-            Some(Since::After(at)) => Some(Cursor::after(map.cluster, self.own_timestamp(at).await?)),
+            Some(Since::After(at)) => Some(self.cursor_after(self.expect_own_bare(at).await?).await?),
+            Some(Since::ClusterTimestamp(at)) => Some(self.cursor_after(self.expect_own(at).await?).await?),
             Some(Since::Cursor(cursor)) => Some(cursor),
         };
-        self.expect_not_restored_since(&who, from).await?;
+        self.expect_not_restored_since(from).await?;
         let subscription = match from.filter(|_| !who.named) {
             Some(cursor) => Subscription::new(&map, who, cursor, 0)?,
             None => {
@@ -240,16 +250,17 @@ impl Client {
         Ok(Ok(watch))
     }
 
-    /// In a cluster that has been restored from another, a foreign cursor is no mistake: its history has gone.
-    async fn expect_not_restored_since(&self, who: &Subscriber, cursor: Option<Cursor>) -> Result<()> {
-        self.before_refusing(cursor.map(|cursor| cursor.cluster)).await?;
-        if cursor.is_none_or(|cursor| cursor.cluster == self.map().cluster) || !self.map().has(8) {
-            return Ok(());
+    async fn cursor_after(&self, at: Timestamp) -> Result<Cursor> {
+        if at > self.timestamp().await?.last_step() {
+            return Err(Error::Invalid(format!("the timestamp {at} is in the future: this cluster has not issued it")));
         }
-        let request = Request::Subscribe(Box::new(who.clone()), Subscribe::FromElsewhere(New(())));
-        match self.subscribe(request).await? {
-            Response::Done => Ok(()),
-            refusal => Err(refusal.into()),
+        Ok(Cursor::after(self.map().cluster, at))
+    }
+
+    async fn expect_not_restored_since(&self, cursor: Option<Cursor>) -> Result<()> {
+        match cursor {
+            Some(cursor) if cursor.cluster != self.map().cluster => self.expect_never_restored().await,
+            _ => Ok(()),
         }
     }
 
@@ -273,7 +284,7 @@ impl Client {
     ) -> Result<Acknowledged> {
         let who = options.subscriber(self, range);
         let who = Subscriber { name: id.map_or(who.name, |id| format!("watch-{id:016x}")), ..who };
-        self.expect_not_restored_since(&who, Some(cursor)).await?;
+        self.expect_not_restored_since(Some(cursor)).await?;
         let mut subscription = Subscription::new(&*self.map_for(&who).await?, who, quiet_since, 0)?;
         subscription.handled(cursor, None)?;
         let period = subscription.period();

@@ -12,7 +12,7 @@ mod stream;
 
 use crate::api::{AdvanceRequest, Advanced, Commits, Subscription, subscription::Since};
 use crate::service::Service;
-use leasehold::{Cursor, Error, Range, Result, Timestamp, Watch, WatchOptions};
+use leasehold::{ClusterTimestamp, Cursor, Error, Range, Result, Timestamp, Watch, WatchOptions};
 use resume::Resume;
 use stalls::Stalls;
 use std::sync::atomic::Ordering::Relaxed;
@@ -93,14 +93,15 @@ fn cursor(text: &str) -> Result<Cursor> {
 }
 
 fn settings(service: &Service, request: &Subscription) -> Result<(Range, WatchOptions)> {
-    let Subscription { start, end, since, part, parts, name, keep_ms, .. } = request;
+    let Subscription { start, end, since, cluster, part, parts, name, keep_ms, .. } = request;
     // What has been sent may never be read, so only the application can acknowledge.
     let options = WatchOptions::default().part(*part as usize, *parts.max(&1) as usize).manual_ack();
     let options = if name.is_empty() { options } else { options.name(name).owner(service.owner.clone()) };
     let options = if *keep_ms == 0 { options } else { options.keep(Duration::from_millis(*keep_ms)) };
     let options = match since {
         None => options,
-        Some(Since::After(at)) => options.since(Timestamp(*at)),
+        Some(Since::After(at)) if cluster.is_empty() => options.since(Timestamp(*at)),
+        Some(Since::After(at)) => options.since(ClusterTimestamp::new(Timestamp(*at), cluster)?),
         Some(Since::Cursor(text)) => options.since(cursor(text)?),
     };
     Ok((Range { start: start.clone(), end: end.clone() }, options))

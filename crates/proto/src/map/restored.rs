@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 /// The last restore of another cluster's backup.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Restored {
-    /// When it began, or none. An earlier timestamp may be that cluster's.
+    /// When it began, or none. From then on any bare timestamp may be that cluster's.
     pub at: Timestamp,
-    /// So may a later one, since no operator has said that the applications have none of those left.
+    /// Only 0.5.0 reads it. Without it, that release takes every timestamp since the restore for its own.
     pub is_in_doubt: bool,
 }

@@ -239,7 +239,7 @@ impl Run {
                 return answer;
             }
         };
-        // After a restore the oracle issues other steps than the first.
+        // A restore leaps much further, and changes the map.
         let (last, is_restored) = (Timestamp(1 << 53), self.world.map.has(8) && self.mix.keys.len() % 2 == 1);
         let restore = Command::Restored(format::New(restore::ForeignBackup { last, is_whole: false }));
         let request = if is_restored { Request::Command(restore.into()) } else { Request::SkipPast(last) };

@@ -376,10 +376,7 @@ fn an_unsafe_recovery_forgets_no_restore() {
     let Some(Response::Timestamp(new)) = cluster.call(good, META, Request::Timestamp) else { panic!("no timestamp") };
     assert!(new > last);
     let vouch = |at| cluster.call(good, META, Request::Snapshot(0, SnapshotCall::Vouch(format::New(at)).into()));
-    assert_eq!(
-        [foreign, new.first_step(), new].map(vouch),
-        [Response::TooOld, Response::TooOld, Response::Done].map(Some)
-    );
+    assert_eq!([Timestamp::NONE, foreign, new].map(vouch), [const { Some(Response::TooOld) }; 3]);
 }
 
 #[test]

@@ -100,14 +100,16 @@ class Rerun(_message.Message):
     def __init__(self, token: _Optional[str] = ..., state: _Optional[bytes] = ...) -> None: ...
 
 class Snapshot(_message.Message):
-    __slots__ = ("timestamp", "unix_ms", "name")
+    __slots__ = ("timestamp", "unix_ms", "name", "cluster")
     TIMESTAMP_FIELD_NUMBER: _ClassVar[int]
     UNIX_MS_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_FIELD_NUMBER: _ClassVar[int]
     timestamp: int
     unix_ms: int
     name: str
-    def __init__(self, timestamp: _Optional[int] = ..., unix_ms: _Optional[int] = ..., name: _Optional[str] = ...) -> None: ...
+    cluster: str
+    def __init__(self, timestamp: _Optional[int] = ..., unix_ms: _Optional[int] = ..., name: _Optional[str] = ..., cluster: _Optional[str] = ...) -> None: ...
 
 class Keep(_message.Message):
     __slots__ = ("name", "keep_ms")
@@ -343,7 +345,7 @@ class LockKey(_message.Message):
     def __init__(self, key: _Optional[bytes] = ..., absent: _Optional[_Union[Empty, _Mapping]] = ..., equals: _Optional[bytes] = ...) -> None: ...
 
 class Response(_message.Message):
-    __slots__ = ("ping", "rows", "start_ts", "done", "committed", "error", "ended", "handle", "resumed", "token", "lease", "stream", "waited")
+    __slots__ = ("ping", "rows", "start_ts", "done", "committed", "error", "ended", "handle", "resumed", "token", "lease", "stream", "waited", "cluster")
     PING_FIELD_NUMBER: _ClassVar[int]
     ROWS_FIELD_NUMBER: _ClassVar[int]
     START_TS_FIELD_NUMBER: _ClassVar[int]
@@ -357,6 +359,7 @@ class Response(_message.Message):
     LEASE_FIELD_NUMBER: _ClassVar[int]
     STREAM_FIELD_NUMBER: _ClassVar[int]
     WAITED_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_FIELD_NUMBER: _ClassVar[int]
     ping: Ping
     rows: Rows
     start_ts: int
@@ -370,7 +373,8 @@ class Response(_message.Message):
     lease: Lease
     stream: int
     waited: Waited
-    def __init__(self, ping: _Optional[_Union[Ping, _Mapping]] = ..., rows: _Optional[_Union[Rows, _Mapping]] = ..., start_ts: _Optional[int] = ..., done: _Optional[_Union[Empty, _Mapping]] = ..., committed: _Optional[_Union[Committed, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., ended: _Optional[_Union[Error, _Mapping]] = ..., handle: _Optional[str] = ..., resumed: _Optional[_Union[Resumed, _Mapping]] = ..., token: _Optional[str] = ..., lease: _Optional[_Union[Lease, _Mapping]] = ..., stream: _Optional[int] = ..., waited: _Optional[_Union[Waited, _Mapping]] = ...) -> None: ...
+    cluster: str
+    def __init__(self, ping: _Optional[_Union[Ping, _Mapping]] = ..., rows: _Optional[_Union[Rows, _Mapping]] = ..., start_ts: _Optional[int] = ..., done: _Optional[_Union[Empty, _Mapping]] = ..., committed: _Optional[_Union[Committed, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., ended: _Optional[_Union[Error, _Mapping]] = ..., handle: _Optional[str] = ..., resumed: _Optional[_Union[Resumed, _Mapping]] = ..., token: _Optional[str] = ..., lease: _Optional[_Union[Lease, _Mapping]] = ..., stream: _Optional[int] = ..., waited: _Optional[_Union[Waited, _Mapping]] = ..., cluster: _Optional[str] = ...) -> None: ...
 
 class Waited(_message.Message):
     __slots__ = ("ms", "key", "holder")
@@ -541,11 +545,12 @@ class Outcome(_message.Message):
     def __init__(self, state: _Optional[_Union[Outcome.State, str]] = ..., timestamp: _Optional[int] = ..., cause: _Optional[_Union[Error, _Mapping]] = ...) -> None: ...
 
 class Subscription(_message.Message):
-    __slots__ = ("start", "end", "cursor", "after", "part", "parts", "name", "keep_ms", "message_bytes", "manual_ack", "timeout_ms", "gateways", "resume", "handled")
+    __slots__ = ("start", "end", "cursor", "after", "cluster", "part", "parts", "name", "keep_ms", "message_bytes", "manual_ack", "timeout_ms", "gateways", "resume", "handled")
     START_FIELD_NUMBER: _ClassVar[int]
     END_FIELD_NUMBER: _ClassVar[int]
     CURSOR_FIELD_NUMBER: _ClassVar[int]
     AFTER_FIELD_NUMBER: _ClassVar[int]
+    CLUSTER_FIELD_NUMBER: _ClassVar[int]
     PART_FIELD_NUMBER: _ClassVar[int]
     PARTS_FIELD_NUMBER: _ClassVar[int]
     NAME_FIELD_NUMBER: _ClassVar[int]
@@ -560,6 +565,7 @@ class Subscription(_message.Message):
     end: bytes
     cursor: str
     after: int
+    cluster: str
     part: int
     parts: int
     name: str
@@ -570,7 +576,7 @@ class Subscription(_message.Message):
     gateways: int
     resume: bytes
     handled: str
-    def __init__(self, start: _Optional[bytes] = ..., end: _Optional[bytes] = ..., cursor: _Optional[str] = ..., after: _Optional[int] = ..., part: _Optional[int] = ..., parts: _Optional[int] = ..., name: _Optional[str] = ..., keep_ms: _Optional[int] = ..., message_bytes: _Optional[int] = ..., manual_ack: bool = ..., timeout_ms: _Optional[int] = ..., gateways: _Optional[int] = ..., resume: _Optional[bytes] = ..., handled: _Optional[str] = ...) -> None: ...
+    def __init__(self, start: _Optional[bytes] = ..., end: _Optional[bytes] = ..., cursor: _Optional[str] = ..., after: _Optional[int] = ..., cluster: _Optional[str] = ..., part: _Optional[int] = ..., parts: _Optional[int] = ..., name: _Optional[str] = ..., keep_ms: _Optional[int] = ..., message_bytes: _Optional[int] = ..., manual_ack: bool = ..., timeout_ms: _Optional[int] = ..., gateways: _Optional[int] = ..., resume: _Optional[bytes] = ..., handled: _Optional[str] = ...) -> None: ...
 
 class Commits(_message.Message):
     __slots__ = ("commits", "cursor", "ended", "resume", "again", "stalled", "stall", "heard", "stale")

@@ -229,8 +229,7 @@ impl Args {
         let skip = Outage::Fail.repeat(|| skip_past(db, source.followed_to(), is_own, scope)).await;
         skip.context("cannot move the cluster's timestamps past the backup's")?;
         if !is_own && db.map().has(8) {
-            let doubt = crate::inspect::restore::doubt();
-            output::note(format_args!("{} {}", doubt.what, doubt.advice));
+            output::note(crate::timestamps::AFTER_A_RESTORE);
         }
 
         let (source, rate) = (&*source, crate::bulk::rate(db, self.rate_mib, is_empty));
@@ -396,8 +395,11 @@ impl Args {
 
 /// Neither a timestamp nor a consumer's name from another cluster may pass for one of this cluster's.
 async fn skip_past(db: &Client, last: Timestamp, is_own: bool, scope: Scope<'_>) -> Result<()> {
-    let is_whole = matches!(scope, Scope::Cluster);
-    let request = if !is_own && (is_whole || db.map().has(8)) {
+    let request = if !is_own && db.map().has(8) {
+        // After its first restore, a cluster has taken no unknown name for a new one.
+        let is_first = db.map().restored.0.at == Timestamp::NONE;
+        let is_whole =
+            matches!(scope, Scope::Cluster) || is_first && ReadOnly::new(db).target(true).await? == Target::Empty;
         Request::Command(leasehold_proto::Command::Restored(New(ForeignBackup { last, is_whole })).into())
     } else if db.timestamp().await? <= last {
         Request::SkipPast(last)

@@ -30,7 +30,9 @@ impl<'a> Start<'a> {
     /// Keeps an earlier run's instead, which a nearly full disk then cannot cost.
     pub async fn go_back_to(&self, at: Timestamp) -> Result<()> {
         if at < self.at() {
-            self.snapshot.replace(Outage::Fail.repeat(|| async { Ok(self.db.snapshot_at(at).await?) }).await?);
+            self.snapshot.replace(
+                Outage::Fail.repeat(|| async { Ok(self.db.snapshot_at(self.db.with_cluster(at)).await?) }).await?,
+            );
         }
         Ok(())
     }

@@ -113,6 +113,7 @@ public final class Client implements AutoCloseable {
     final Pool feeds;
 
     final Set<Watch> watches = ConcurrentHashMap.newKeySet();
+    final OpenSnapshots openSnapshots = new OpenSnapshots();
     private final Set<Session> sessions = ConcurrentHashMap.newKeySet();
     private final Options defaults;
     private volatile boolean isClosed;
@@ -290,8 +291,16 @@ public final class Client implements AutoCloseable {
         return snapshot(leasehold.v1.Snapshot.newBuilder());
     }
 
+    /** A restored cluster takes it only while this client has a snapshot open there. */
     public Snapshot snapshot(long timestamp) {
-        return snapshot(leasehold.v1.Snapshot.newBuilder().setTimestamp(timestamp));
+        return snapshot(timestamp, "");
+    }
+
+    /** The same on any cluster, since it names the one that issued the timestamp. */
+    public Snapshot snapshot(long timestamp, String cluster) {
+        return snapshot(leasehold.v1.Snapshot.newBuilder()
+                .setTimestamp(timestamp)
+                .setCluster(openSnapshots.clusterOf(timestamp, Checks.text("a cluster", cluster))));
     }
 
     /** At a time by the cluster's clock. */
@@ -313,7 +322,7 @@ public final class Client implements AutoCloseable {
         return openWith(
                 Request.newBuilder().setSnapshot(at),
                 options,
-                (session, answer) -> new Snapshot(session, answer.getStartTs()));
+                (session, answer) -> openSnapshots.add(new Snapshot(session, answer, openSnapshots)));
     }
 
     /** Those that have been given a name. */

@@ -3,6 +3,7 @@ package leasehold;
 import java.time.Duration;
 import leasehold.v1.Keep;
 import leasehold.v1.Request;
+import leasehold.v1.Response;
 
 /** The committed state at one timestamp, which stays readable until this is closed. */
 public final class Snapshot extends Reader {
@@ -10,14 +11,29 @@ public final class Snapshot extends Reader {
     public record Named(String name, long timestamp, Duration age, Duration left, boolean lost) {}
 
     private final long timestamp;
+    private final String cluster;
+    private final OpenSnapshots others;
 
-    Snapshot(Session session, long timestamp) {
+    Snapshot(Session session, Response opened, OpenSnapshots others) {
         super(session);
-        this.timestamp = timestamp;
+        timestamp = opened.getStartTs();
+        cluster = opened.getCluster();
+        this.others = others;
     }
 
     public long timestamp() {
         return timestamp;
+    }
+
+    /** The one that issued the timestamp. Save the two together. */
+    public String cluster() {
+        return cluster;
+    }
+
+    @Override
+    public void close() {
+        others.remove(this);
+        super.close();
     }
 
     /** Has the cluster keep it under a name, for up to 30 days. */

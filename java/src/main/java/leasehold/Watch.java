@@ -61,6 +61,7 @@ public final class Watch implements AutoCloseable {
         if (options.set.getManualAck() && !isNamed) throw new Invalid("manualAck is for a watch with a name");
         var first = options.set.toBuilder().setStart(keys.scan.getStart()).setMessageBytes(MESSAGE_BYTES);
         if (keys.scan.hasEnd()) first.setEnd(keys.scan.getEnd());
+        if (first.hasAfter()) first.setCluster(client.openSnapshots.clusterOf(first.getAfter(), first.getCluster()));
         this.client = client;
         subscription = new AtomicReference<>(first.setTimeoutMs(client.feeds.timeoutMs)
                 .setGateways(client.feeds.size())

@@ -22,9 +22,14 @@ public final class WatchOptions {
         return new WatchOptions(set.toBuilder().setCursor(cursor));
     }
 
-    /** Begins after a timestamp, such as a scan's. */
+    /** Begins after a timestamp. A restored cluster takes it only while the client has a snapshot open there. */
     public WatchOptions after(long timestamp) {
-        return new WatchOptions(set.toBuilder().setAfter(timestamp));
+        return after(timestamp, "");
+    }
+
+    /** The same on any cluster, since it names the one that issued the timestamp. */
+    public WatchOptions after(long timestamp, String cluster) {
+        return new WatchOptions(set.toBuilder().setAfter(timestamp).setCluster(Checks.text("a cluster", cluster)));
     }
 
     /** Takes one of so many shares of the transactions, counted from zero. Order holds only within a share. */

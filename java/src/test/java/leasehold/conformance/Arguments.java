@@ -95,11 +95,15 @@ record Arguments(JsonObject all) {
         return is("serializable") ? options.serializable() : options;
     }
 
+    String cluster() {
+        return has("cluster") ? text("cluster") : "";
+    }
+
     WatchOptions watchOptions() {
         WatchOptions options = WatchOptions.of();
         if (has("since"))
             options = text("since").matches("\\d+")
-                    ? options.after(Long.parseLong(text("since")))
+                    ? options.after(Long.parseLong(text("since")), cluster())
                     : options.since(text("since"));
         if (has("name")) options = options.name(text("name"));
         if (has("keep_ms")) options = options.keep(duration("keep_ms"));

@@ -182,7 +182,7 @@ public final class Driver {
                 }
             }
             case "snapshot" -> {
-                try (Snapshot snapshot = with.has("at") ? snapshot(db, with.text("at")) : db.snapshot()) {
+                try (Snapshot snapshot = with.has("at") ? snapshot(db, with) : db.snapshot()) {
                     enter(id, snapshot);
                 }
             }
@@ -227,8 +227,9 @@ public final class Driver {
         return null;
     }
 
-    private static Snapshot snapshot(Client db, String at) {
-        if (at.matches("\\d+")) return db.snapshot(Long.parseUnsignedLong(at));
+    private static Snapshot snapshot(Client db, Arguments with) {
+        String at = with.text("at");
+        if (at.matches("\\d+")) return db.snapshot(Long.parseUnsignedLong(at), with.cluster());
         return at.endsWith("+00:00") ? db.snapshot(OffsetDateTime.parse(at).toInstant()) : db.snapshot(at);
     }
 
@@ -251,6 +252,7 @@ public final class Driver {
             case "scan" -> block.reader.scan(with.range());
             case "scan_iter" -> keep(block.reader.scanIter(with.range()));
             case "timestamp" -> ((Snapshot) block.reader).timestamp();
+            case "cluster" -> ((Snapshot) block.reader).cluster();
             case "keep" -> {
                 ((Snapshot) block.reader)
                         .keep(with.text("name"), with.has("keep_ms") ? with.duration("keep_ms") : Duration.ofDays(1));
