@@ -17,18 +17,21 @@ from pathlib import Path
 from typing import NoReturn
 
 import cases
+import known_issues
 from harness.servers import Cluster, start_cluster
-from harness.world import CASES, Case, Unsupported, World
+from harness.world import CASES, Case, StillOpen, Unsupported, World
 
 _CASE_SECONDS = 240
-_RESULTS = {0: "passed", 77: "skipped"}
+_RESULTS = {0: "passed", 77: "skipped", 78: "failed as expected"}
 _SHOWN_LINES = 80
 
 
-def main(drivers: list[str], pattern: str, jobs: int | None, verbose: bool) -> int:
-    for module in pkgutil.iter_modules(cases.__path__):
-        importlib.import_module(f"cases.{module.name}")
-    chosen = sorted((case for case in CASES if re.search(pattern, case.name)), key=lambda case: not case.slow)
+def main(drivers: list[str], pattern: str, jobs: int | None, verbose: bool, client: str | None) -> int:
+    for package in cases, known_issues:
+        for module in pkgutil.iter_modules(package.__path__):
+            importlib.import_module(f"{package.__name__}.{module.name}")
+    wanted = (case for case in CASES if re.search(pattern, case.name) and (not case.open_in or client in case.open_in))
+    chosen = sorted(wanted, key=lambda case: not case.slow)
     waiting = collections.deque((case, driver) for case in chosen for driver in drivers)
     if not waiting:
         sys.exit(f"no case matches {pattern!r}")
@@ -79,7 +82,10 @@ def _check(case: Case, cluster: Cluster, command: list[str], folder: Path) -> No
         sys.stdout = sys.stderr = log
         faulthandler.dump_traceback_later(_CASE_SECONDS, exit=True)
         case.check(World(cluster, command, folder))
+        assert not case.open_in, "the bug no longer shows: make this a case, and delete its known issue"
         status = 0
+    except StillOpen:
+        status = 78
     except Unsupported:
         status = 77
     except BaseException:

@@ -25,6 +25,10 @@ class Unsupported(Exception):
     """The driver lacks a feature that the case needs."""
 
 
+class StillOpen(Exception):
+    """A known issue has shown. No other failure of its case is expected."""
+
+
 class World:
     def __init__(self, cluster: Cluster, command: list[str], folder: Path) -> None:
         self.cluster, self._command, self.folder = cluster, command, folder
@@ -105,6 +109,8 @@ class Case:
     check: Callable[[World], None]
     heavy: bool
     slow: bool
+    open_in: Sequence[str] = ()
+    """The clients with which it is expected to fail. It runs with no other."""
 
 
 CASES: list[Case] = []

@@ -13,6 +13,7 @@ mod implicit_prepares;
 mod large;
 mod lines;
 mod many_holds;
+mod open_bugs;
 mod published;
 mod questions;
 mod splits;

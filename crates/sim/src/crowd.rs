@@ -44,11 +44,22 @@ pub struct Crowd {
     /// They lock a new one beside it.
     pub has_accounts: bool,
     pub wait_ms: u64,
+    /// Those that get their locks keep them, and do nothing more.
+    pub stays_open: bool,
 }
 
 impl Crowd {
     pub fn new(seed: u64, coordinators: usize, capacity: Capacity) -> Crowd {
-        let setup = Setup { nodes: 6, shards: 1, round: 100, ..Setup::default() };
+        Crowd::at(Setup { nodes: 6, shards: 1, ..Setup::default() }, seed, coordinators, capacity)
+    }
+
+    /// Three nodes have every shard, and the meta group too.
+    pub fn on_three_nodes(seed: u64, coordinators: usize, shards: u32, capacity: Capacity) -> Crowd {
+        Crowd::at(Setup { nodes: 3, shards, ..Setup::default() }, seed, coordinators, capacity)
+    }
+
+    fn at(setup: Setup, seed: u64, coordinators: usize, capacity: Capacity) -> Crowd {
+        let setup = Setup { round: 100, ..setup };
         let mut world = World::new(seed, setup.clone(), setup.map(), false);
         while world.next(2 * SECOND).is_some() {}
         // Queues make the network untimely.
@@ -64,6 +75,7 @@ impl Crowd {
             shares_a_row: false,
             has_accounts: false,
             wait_ms: 30_000,
+            stays_open: false,
         };
         crowd.limit(capacity);
         crowd
@@ -153,6 +165,32 @@ impl Crowd {
         self.world.inflict(&Fault::Crash { node: self.follower(), power: true, damage: None });
     }
 
+    pub fn restart_follower(&mut self) {
+        self.world.relieve(&Fault::Crash { node: self.follower(), power: true, damage: None });
+    }
+
+    /// How many entries of the shards' logs that follower lacks.
+    pub fn follower_lacks(&self) -> u64 {
+        let logged = |node| {
+            let replicas = self.world.status(node).into_iter().flat_map(|it| it.replicas);
+            replicas.filter(|it| it.group != META).map(|it| it.last_index).sum::<u64>()
+        };
+        logged(self.leader).saturating_sub(logged(self.follower()))
+    }
+
+    /// Round trips between the first leader and the follower that [`Crowd::power_off_follower`] leaves take so much longer.
+    pub fn delay_other_follower(&mut self, ms: u64) {
+        self.world.delay_link(Host::Node(self.leader), Host::Node(self.first[1]), ms * MS);
+    }
+
+    /// The processes of the shard's nodes are killed, and started so much later.
+    pub fn restart_shard(&mut self, after_ms: u64) {
+        let kills = Vec::from_iter(self.first.iter().map(|&node| Fault::Crash { node, power: false, damage: None }));
+        kills.iter().for_each(|kill| self.world.inflict(kill));
+        self.run(after_ms, 0, 0);
+        kills.iter().for_each(|kill| self.world.relieve(kill));
+    }
+
     pub fn power_off_leader(&mut self) {
         self.world.inflict(&Fault::Crash { node: self.leader, power: true, damage: None });
     }
@@ -203,6 +241,7 @@ impl Crowd {
 
     fn hear(&mut self, happening: Happening) {
         match happening {
+            Happening::Done(_, Ok(Answer::Values(_))) if self.stays_open => {}
             Happening::Done(txn, Ok(Answer::Values(_))) => {
                 let (key, value, _) = self.open[&txn].clone();
                 self.world.write(txn, key, Some(value));

@@ -88,6 +88,8 @@ pub struct Net {
     pub regions: Regions,
     /// What these hosts send takes so much longer.
     pub delays: FxHashMap<Host, Micros>,
+    /// So does what the first of each pair sends to the second.
+    pub detours: FxHashMap<(Host, Host), Micros>,
     /// The least and the greatest one-way latency.
     pub latency: (Micros, Micros),
     pub noise: Noise,
@@ -98,8 +100,8 @@ pub struct Net {
 
 impl Net {
     pub fn new(latency: (Micros, Micros), regions: Regions) -> Net {
-        let (delays, noise, cuts, last_arrival) = Default::default();
-        Net { regions, delays, latency, noise, cuts, last_arrival }
+        let (delays, detours, noise, cuts, last_arrival) = Default::default();
+        Net { regions, delays, detours, latency, noise, cuts, last_arrival }
     }
 
     /// The arrival times of a message that is sent now and of its copy, and whether either comes in time.
@@ -111,6 +113,7 @@ impl Net {
     ) -> ([Option<Micros>; 2], bool) {
         let last = self.last_arrival.entry(link).or_default();
         let now = now + self.delays.get(&link.0).unwrap_or(&0) + self.regions.one_way(link.0, link.1);
+        let now = now + self.detours.get(&(link.0, link.1)).unwrap_or(&0);
         *last = (now + rng.random_range(self.latency.0..=self.latency.1)).max(*last);
         let (due, noise) = (*last, self.noise);
         if noise == Noise::default() {

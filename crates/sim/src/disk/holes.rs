@@ -261,7 +261,8 @@ impl Holes for MemoryStore {
     }
 
     fn scrub_now(&mut self) {
-        let ends_at = self.later(4);
+        let is_stalled = self.disk.medium().scrubs_stalled;
+        let ends_at = if is_stalled { Micros::MAX } else { self.later(4) };
         self.with(|files, _| files.open.care.scrub_ends_at = Some(ends_at));
     }
 

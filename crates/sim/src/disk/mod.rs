@@ -40,6 +40,8 @@ pub struct Medium {
     /// The most that a store's writes take to become visible.
     pub store_lag: Micros,
     pub stores_stalled: bool,
+    /// The scrubs that are asked for never end.
+    pub scrubs_stalled: bool,
     /// A store that is forked fails before it is durable.
     pub spoils_forks: bool,
     /// The checkpoints that this group's stores are given never become durable.
@@ -245,6 +247,7 @@ impl MemoryDisk {
             work: Work::default(),
             store_lag,
             stores_stalled: false,
+            scrubs_stalled: false,
             spoils_forks: false,
             stalled_checkpoints: None,
             doomed_through: BTreeMap::new(),

@@ -40,6 +40,11 @@ impl World {
         self.links.interfaces.entry(host).or_insert_with(new).capacity = capacity;
     }
 
+    /// Round trips between the two take so much longer than usual.
+    pub fn delay_link(&mut self, one: Host, other: Host, by: Micros) {
+        self.net.detours.extend([((one, other), by / 2), ((other, one), by / 2)]);
+    }
+
     pub fn dials(&self) -> usize {
         self.links.connections.len()
     }

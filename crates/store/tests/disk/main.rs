@@ -11,6 +11,7 @@ mod frozen;
 mod harness;
 mod holes;
 mod model;
+mod open_bugs;
 mod purges;
 mod sales;
 mod small_disks;

@@ -1,0 +1,151 @@
+//! Known issues in which the store turns a delay into an outage. Each first shows that all is well without its trigger.
+
+use leasehold_sim::crowd::{Capacity, Crowd};
+
+const AMPLE: Capacity = Capacity { packets: 1_000_000, bytes: 1_000_000_000 };
+
+/// Commands are separated by semicolons.
+fn tell(commands: &str) -> String {
+    leasehold_sim::story::tell(&format!("{}\n---\n", commands.replace("; ", "\n")), false).script
+}
+
+/// journal/bugs/late-follower-latches-the-window.md. No link is anywhere near full.
+#[test]
+#[should_panic(expected = "the shard refuses")]
+fn a_shard_gets_over_one_slow_second_of_its_only_follower() {
+    let [steady, spiked] = [40, 120].map(|round_trip_ms| {
+        let mut crowd = Crowd::new(1, 32, AMPLE);
+        crowd.power_off_follower();
+        crowd.run(2_000, 1_000, 1_000);
+        crowd.delay_other_follower(round_trip_ms);
+        crowd.run(1_000, 1_000, 1_000);
+        crowd.delay_other_follower(40);
+        crowd.run(if round_trip_ms == 40 { 0 } else { 5_000 }, 1_000, 1_000);
+        crowd.run(1_500, 1_000, 1_000)
+    });
+    assert!(steady.refused == 0 && steady.committed > 1_300, "{steady:?}");
+    assert!(spiked.refused == 0 && spiked.committed > 1_300, "the shard refuses: {spiked:?}");
+}
+
+/// journal/bugs/catching-up-fills-the-link.md. It has missed 60 MB, and the load leaves it 9 MB a second.
+#[test]
+#[should_panic(expected = "it stays behind")]
+fn a_node_that_returns_catches_up_as_fast_as_its_link_allows() {
+    let lacks = |bytes, after_ms| {
+        let mut crowd = Crowd::on_three_nodes(1, 8, 6, AMPLE);
+        crowd.power_off_follower();
+        crowd.run(5_000, 750, 16_000);
+        crowd.limit_follower(Capacity { bytes, ..AMPLE });
+        crowd.restart_follower();
+        crowd.run(after_ms, 187, 16_000);
+        crowd.follower_lacks()
+    };
+    assert!(lacks(AMPLE.bytes, 3_000) < 100);
+    assert!(lacks(12_000_000, 12_000) < 100, "it stays behind");
+}
+
+/// journal/bugs/catching-up-fills-the-link.md. The load needs two thirds of the leader's link.
+#[test]
+#[should_panic(expected = "its return stalls the shard")]
+fn a_node_that_returns_delays_nobody_on_links_that_the_load_fits() {
+    let mut crowd = Crowd::new(1, 8, Capacity { bytes: 7_500_000, ..AMPLE });
+    let usual = crowd.run(2_000, 150, 10_000);
+    crowd.power_off_follower();
+    let without = crowd.run(15_000, 150, 10_000);
+    assert!([usual, without].iter().all(|it| it.refused == 0 && it.slowest_ms < 1_000), "{usual:?} {without:?}");
+    crowd.restart_follower();
+    let with = crowd.run(8_000, 150, 10_000);
+    assert!(with.refused == 0 && with.slowest_ms < 1_000, "its return stalls the shard: {with:?}");
+}
+
+/// journal/bugs/heartbeats-keep-a-cluster-down.md
+#[test]
+#[should_panic(expected = "the shard stays down")]
+fn a_shard_comes_back_from_a_restart_on_links_that_its_heartbeats_fit() {
+    let [wide, narrow] = [2_000_000, 600_000].map(|bytes| {
+        let mut crowd = Crowd::new(1, 20, AMPLE);
+        crowd.stays_open = true;
+        crowd.run(2_000, 10_000, 1);
+        crowd.run(100, 0, 1);
+        crowd.stays_open = false;
+        crowd.limit(Capacity { bytes, ..AMPLE });
+        let usual = crowd.run(3_000, 10, 1);
+        assert!(usual.committed > 20 && usual.slowest_ms < 500, "{usual:?}");
+        crowd.restart_shard(2_000);
+        crowd.run(10_000, 10, 1);
+        crowd.run(3_000, 10, 1)
+    });
+    assert!(wide.committed > 20, "{wide:?}");
+    assert!(narrow.committed > 20, "the shard stays down: {narrow:?}");
+}
+
+/// journal/bugs/stalling-last-follower.md. Bob's call would wait for one stall, and so would the verdict.
+#[test]
+#[should_panic(expected = "the lock stays")]
+fn a_dead_holders_lock_is_freed_beside_an_only_follower_that_keeps_stalling() {
+    let is_freed = |stall_ms: u64| {
+        let stalls = format!("pause seat2 &; advance {stall_ms}ms; resume seat2 &; advance 150ms; ");
+        let told = tell(&format!(
+            "own machines; power off seat3; advance 2s; ann: lock seat/A1; bob: lock seat/A1; pause ann; {}advance 0ms",
+            stalls.repeat((7_000 / (stall_ms + 150) + 2) as usize)
+        ));
+        assert!(told.contains("ann: holds seat/A1"), "{told}");
+        told.contains("bob: holds seat/A1")
+    };
+    assert!(is_freed(500));
+    assert!(is_freed(1_100), "the lock stays");
+}
+
+/// journal/bugs/shard-down-for-a-partition.md. Bob reaches every node.
+#[test]
+#[should_panic(expected = "the shard is down")]
+fn two_replicas_serve_in_a_partition_although_one_has_just_been_away() {
+    let is_freed = |pause, resume| {
+        let cut = |node| format!("cut {node} from seat3 account order meta &");
+        let (first, second) = (cut("seat1"), cut("seat2"));
+        tell(&format!(
+            "own machines; ann: lock seat/A1; bob: get account/bob; {pause}advance 2s; {first}; {second}; {resume}\
+            pause ann; bob: lock seat/A1; advance 7s"
+        ))
+        .contains("bob: holds seat/A1")
+    };
+    assert!(is_freed("", ""));
+    assert!(is_freed("pause seat1; ", "resume seat1; "), "the shard is down");
+}
+
+/// journal/bugs/lock-first-waits-for-lapsing-baskets.md
+#[test]
+#[should_panic(expected = "the call waits")]
+fn a_lock_first_does_not_wait_for_baskets_that_lapse_while_the_meta_group_is_down() {
+    let is_prompt = |publishes: bool| {
+        let basket = |n| {
+            let row = if publishes { format!(" seat/B{n}=held") } else { String::new() };
+            format!("fan{n}: lock seat/B{n}; fan{n}: detach 8s{row}; ")
+        };
+        let offers = String::from_iter((0..40).map(|n| format!(" or seat/B{n}=free")));
+        let told = tell(&format!(
+            "own machines; {}ann: lock seat/A1; pause meta; advance 4400ms; ann: first of seat/A2=free{offers}; advance 1s",
+            String::from_iter((0..40).map(basket))
+        ));
+        assert!(told.contains("fan39: detached"), "{told}");
+        told.rsplit("---").next().unwrap().contains("seat/A2")
+    };
+    assert!(is_prompt(false));
+    assert!(is_prompt(true), "the call waits");
+}
+
+/// journal/bugs/snapshot-opens-then-too-old.md. His pause stands for a drop at just the wrong moment.
+#[test]
+#[should_panic(expected = "it is too old")]
+fn a_snapshot_stays_readable_although_its_name_is_dropped_as_it_opens() {
+    let is_readable = |gap| {
+        tell(&format!(
+            "history 2s; zed: put seat/A1 old; zed: commit; ann: get seat/A1; ann: keep books; ann: rollback; \
+            zed: put seat/A1 new; zed: commit; advance 12s; bob: open books &; advance {gap}; bob: drop books &; advance 5ms; pause bob; \
+            advance 2500ms; resume bob; advance 1s; bob: get seat/A1"
+        ))
+        .contains("bob: reads seat/A1=old")
+    };
+    assert!(is_readable("100ms"));
+    assert!(is_readable("20ms"), "it is too old");
+}

@@ -1,0 +1,13 @@
+# Signs of life wait behind large commits and reads
+
+**Open. Found by** an independent tester (a model), on real processes of 0.5.0.
+
+Twenty transactions in Go or Java each wrote 2,000 rows of 1 kB over 20 Mbit/s, and all expired.
+Behind nginx or HAProxy's `http` mode, a holder in Python or TypeScript that read 50 rows of 1 MB over 20 Mbit/s lost its locks. So did one with a busy event loop on loopback.
+
+**Cause.** Only read. Go and Java pack small writes into messages of 1 MiB, which an echo cannot pass.
+A keep-alive session renews only the streams on its own TCP connection (`gateway/src/group.rs`), and those proxies give it another. A stream's own pings then wait behind its rows.
+
+**A possible fix.** Messages of 64 KiB, and a session that renews its members on any connection.
+
+**Tests.** `known_issues.a_commit_of_many_small_rows_keeps_its_lease_on_a_narrow_link` and `known_issues.a_large_read_behind_nginx_keeps_its_lease_on_a_narrow_link`.
