@@ -28,7 +28,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 /// All that it takes to open a bucket.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -170,6 +170,13 @@ impl Bucket {
         // Another node may be able to read it. For the command it is damage, which spares the backup's earlier moments.
         ensure!(self.mount.is_none() || !is_failure_of_a_folder(&error), Unreachable(error.to_string()));
         Err(self.explain(error).await)
+    }
+
+    /// When it was written, by the storage's clock.
+    pub async fn modified(&self, name: &str) -> Result<SystemTime> {
+        let (objects, path) = (self.objects.clone(), Path::from(name));
+        let head = self.watched(async move { objects.get_opts(&path, GetOptions::new().with_head(true)).await });
+        Ok(self.explained(head.await).await?.meta.last_modified.into())
     }
 
     pub async fn put(&self, name: &str, pieces: Vec<Bytes>) -> Result<()> {

@@ -285,6 +285,10 @@ impl Contents {
         self.spans().map(|(.., span)| *span.end()).max().expect("it has a base")
     }
 
+    pub fn has_commits_after(&self, at: Timestamp) -> bool {
+        self.generations.iter().flat_map(|it| &it.changes).any(|it| it.last > at)
+    }
+
     /// From the newest base that reaches `until`.
     pub fn plan(&self, until: Timestamp) -> Result<Plan<'_>> {
         self.plans(until).last().with_context(|| {

@@ -20,6 +20,7 @@ use std::fs::File;
 use std::io::{Seek, SeekFrom, Write};
 use std::os::unix::fs::MetadataExt;
 use std::sync::{Arc, Mutex};
+use std::time::SystemTime;
 use xxhash_rust::xxh3::xxh3_128;
 
 const READS_AT_ONCE: usize = 128;
@@ -213,6 +214,14 @@ impl Journal {
         };
         let is_on_disk = file.metadata()?.is_file();
         Ok(journal(Sink::File(Arc::new(Mutex::new(Tail { file, length: end.offset, is_on_disk })))))
+    }
+
+    /// When one that has entries up to `end` was last written to, by the storage's clock.
+    pub async fn modified(store: &Store, name: &str, end: Position) -> Result<SystemTime> {
+        match store {
+            Store::Bucket(bucket) => bucket.modified(&entry_name(name, end.offset)).await,
+            _ => Ok(store.open(name)?.context(MISSING)?.metadata()?.modified()?),
+        }
     }
 
     /// Makes a file end, and stand, at `end`.

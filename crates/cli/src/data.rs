@@ -9,6 +9,7 @@ use anyhow::{Context, Result, ensure};
 use leasehold::limits::MAX_VALUE_BYTES;
 use leasehold::{Client, Key, Outcome, Range, Snapshot, Timestamp, Token, Value};
 use leasehold_flags as flags;
+use leasehold_proto::{PackedRow, Ttl};
 use serde_json::json;
 use std::io::{self, Read, Write};
 use std::process::ExitCode;
@@ -230,11 +231,11 @@ async fn scan(snapshot: &Snapshot, range: Range, reverse: bool, mut left: usize,
     {
         text.clear();
         for (key, value) in page.into_iter().take(left) {
-            output::row(&mut text, &key, Some(&value), json);
-            if let Some(ttl) = pages.ttl(&key).filter(|_| json) {
-                // In place of the closing brace.
-                text.pop();
-                write!(text, ",\"ttl\":{}}}", ttl.as_secs())?;
+            if json {
+                let ttl = pages.ttl(&key).and_then(|ttl| Ttl::new(ttl.as_secs() as u32));
+                output::importable(&mut text, PackedRow { key: &key, value: Some(&value), ttl });
+            } else {
+                output::row(&mut text, &key, Some(&value), false);
             }
             text.push(b'\n');
             left -= 1;

@@ -1,6 +1,7 @@
 //! Tables and JSON lines on standard output. A closed pipe is an error to return, not a panic.
 
 use crate::spelling::{printable, spell, spell_into, spell_json_into};
+use leasehold_proto::PackedRow;
 use serde::Serialize;
 use std::io::{self, Write};
 
@@ -39,6 +40,17 @@ pub fn row(out: &mut Vec<u8>, key: &[u8], value: Option<&[u8]>, json: bool) {
             spell_into(out, value);
         }
     }
+}
+
+/// Appends a row as `import` reads it.
+pub fn importable(out: &mut Vec<u8>, PackedRow { key, value, ttl }: PackedRow) {
+    let start = out.len();
+    row(out, key, value, true);
+    // A quote has a single backslash, which is JSON's own.
+    let has_escape = out[start..].contains(&b'\\') && out[start..].windows(2).any(|pair| pair == br"\\");
+    out.pop();
+    ttl.into_iter().for_each(|ttl| out.extend_from_slice(format!(r#","ttl":{ttl}"#).as_bytes()));
+    out.extend_from_slice(if has_escape { br#","backslashes":"escapes"}"# } else { b"}" });
 }
 
 /// Whoever read the output has had enough, as after `| head`.

@@ -8,7 +8,7 @@ use leasehold_backup::{Archive, Begun, Entries, Manifest, Position, Store};
 use leasehold_local::{Cluster, Options};
 use std::fmt::Write;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 /// Enough rows for several pages and blocks, with binary, empty and large ones.
 fn load(site: &Site) {
@@ -202,6 +202,30 @@ fn a_backup_whose_snapshot_has_gone_begins_anew() {
     for url in urls {
         assert!(site.run(&["backup", &url]).err.contains("begins anew"));
         assert_eq!(restored(&url, &[]), "seat\tbob\n");
+    }
+}
+
+/// Each stopped just before it had its name, and the cluster still has its snapshot.
+#[test]
+fn so_does_one_that_stopped_over_ten_minutes_ago() {
+    let (site, now, minute) = (Site::start(1, 1), SystemTime::now(), Duration::from_secs(60));
+    let path = |name: &str| site.folder.path().join(name);
+    for (round, stopped) in [now - 2 * minute, now - 11 * minute, now + 60 * minute].into_iter().enumerate() {
+        let [file, bucket] = ["file", "bucket"].map(|kind| format!("{kind}-{round}"));
+        let backups = [file.clone(), shared(&site, &bucket)];
+        let first = backups.each_ref().map(|backup| site.report(&["backup", backup])["timestamp"].clone());
+        let partial = path(&format!("{file}.partial"));
+        std::fs::rename(path(&file), &partial).unwrap();
+        std::fs::remove_file(path(&bucket).join("manifest")).unwrap();
+        let entries = path(&bucket).join("base/journal").read_dir().unwrap().map(|entry| entry.unwrap().path());
+        entries.chain([partial]).for_each(|it| std::fs::File::open(it).unwrap().set_modified(stopped).unwrap());
+
+        site.ok(&["put", &file, "sold"]);
+        for (backup, first) in backups.iter().zip(first) {
+            let saved = site.report(&["backup", backup]);
+            assert_eq!(saved["timestamp"] == first, round == 0, "{backup}");
+            assert_eq!(saved["rows"], round + usize::from(round > 0), "{backup}");
+        }
     }
 }
 

@@ -78,7 +78,7 @@ fn nor_does_one_that_0_4_0_left_unfinished() {
     let mut target = unfinalized_with(3, 4, 1);
     let seats = Vec::from_iter((0..12).map(|seat| format!("seat/{seat}")));
     target.script("put gate 1\n");
-    import(&target, &serde_json::json!({ "key": MARKER, "value": OLD_MARKER }).to_string());
+    import(&target, &serde_json::json!({ "key": MARKER, "value": OLD_MARKER, "backslashes": "escapes" }).to_string());
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let db = runtime.block_on(leasehold::Client::connect(target.cluster.endpoints())).unwrap();
     let map = db.map();
@@ -117,7 +117,7 @@ fn nor_does_one_that_0_4_0_left_unfinished() {
 #[test]
 fn nor_does_one_that_0_4_1_has_finalized_since() {
     let mut target = unfinalized_with(1, 4, 1);
-    import(&target, &serde_json::json!({ "key": MARKER, "value": OLD_MARKER }).to_string());
+    import(&target, &serde_json::json!({ "key": MARKER, "value": OLD_MARKER, "backslashes": "escapes" }).to_string());
     let runtime = tokio::runtime::Runtime::new().unwrap();
     let db = runtime.block_on(leasehold::Client::connect(target.cluster.endpoints())).unwrap();
     runtime.block_on(db.call_leader(META, Request::Command(Command::Finalize(7).into()))).unwrap();
@@ -137,7 +137,7 @@ fn nor_does_one_that_0_4_1_has_finalized_since() {
 fn no_cluster_is_finalized_with_a_restore_of_an_earlier_release_which_this_one_does_not_go_on_with() {
     let (source, target) = (with_a_backup(), unfinalized());
     let (night, finalize) = (&local(&source, "night"), &["finalize", "--ignore-silent-clients"]);
-    import(&target, &serde_json::json!({ "key": MARKER, "value": OLD_MARKER }).to_string());
+    import(&target, &serde_json::json!({ "key": MARKER, "value": OLD_MARKER, "backslashes": "escapes" }).to_string());
     assert!(target.refused(finalize).contains("A restore of 0.4.0 is unfinished"));
     assert!(target.refused(&["restore", night, "--overwrite"]).contains("`leasehold finalize`"));
     assert!(target.run(&["status"]).out.contains("is unfinished"));

@@ -91,8 +91,9 @@ fn a_restore_goes_on_through_a_split_a_crash_and_its_own_end_and_equals_the_sour
     (0..20).for_each(|row| assert_eq!(target.report(&["get", &format!("row/{row}")])["kind"], "damaged"));
     // It keeps to its moment, and does not load the base again.
     kept(&source, url, "later");
-    import(&target, &lines("row/", 0..1, None));
-    target.ok(&["restore", url]);
+    backup_support::smuggle(&target, "row/0", None);
+    let refusal = target.refused(&["restore", url]);
+    target.ok(&["restore", url, "--until", refusal.trim_end().rsplit_once("add --until ").expect(&refusal).1]);
     eventually(|| target.run(&["status"]).out, |it| it.contains("is healthy"));
     assert_eq!(target.run(&["get", "row/0"]).code, 3);
     import(&target, &lines("row/", 0..1, Some("base")));

@@ -4,7 +4,7 @@ mod backup_support;
 mod cli_support;
 
 use backup_support::{
-    MARKER, bases, exit_code, follow, hold, import, interrupt, kept, lines, local, shared, wait_for_a_waiter,
+    MARKER, bases, exit_code, follow, hold, import, interrupt, kept, lines, local, shared, smuggle, wait_for_a_waiter,
     wait_out_the_history,
 };
 use cli_support::{Site, Talk, eventually, run, timestamp};
@@ -177,7 +177,7 @@ fn every_mode_refuses_a_backup_that_lacks_rows_before_it_writes() {
     let followed = &shared(&half, "followed");
     let _follower = follow(&half, followed);
     interrupt(&half, &local(&site, "whole"), &[]);
-    import(&half, r#"{"key":"seat","value":"ann"}"#);
+    smuggle(&half, "seat", Some("ann"));
     let at = timestamp(&half.report(&["snapshot", "half"])["at"]).to_string();
     half.ok(&["backup", "night"]);
     eventually(|| half.run(&["restore", followed, "--check", "--until", &at]), |ran| !ran.err.contains("it covers"));
@@ -201,6 +201,7 @@ fn every_mode_refuses_a_backup_that_lacks_rows_before_it_writes() {
 
         let taken = empty.run(&["restore", backup, "--incomplete"]);
         assert!(taken.code == 0 && taken.err.contains(why) && empty.run(&["get", "seat"]).code == 0, "{taken:?}");
+        assert!(empty.refused(&["restore", backup]).contains(why), "its repeat passes for whole");
         empty.script("delete seat\ndelete gate\n");
     }
     site.ok(&["restore", "skipping", "--prefix=s"]);
@@ -365,6 +366,44 @@ fn an_unfinished_restore_calls_no_row_absent_that_it_has_yet_to_write() {
     target.ok(&["restore", &local(&source, "night")]);
     assert_eq!(target.ok(&["scan"]), "gate\tsold\n");
     assert_eq!(target.report(&["get", "gate", "--at", during])["kind"], "too_old");
+}
+
+#[test]
+fn an_import_names_an_unfinished_restore_and_no_bulk_write_passes_its_shards() {
+    let (source, target) = (Site::start(1, 1), Site::start(1, 2));
+    source.ok(&["put", "gate", "free"]);
+    source.ok(&["backup", "night"]);
+    interrupt(&target, &local(&source, "night"), &[]);
+    for import in [&["import"][..], &["import", "--overwrite"]] {
+        let ran = run(target.command(import), br#"{"key":"gate","value":"sold"}"#);
+        assert!(ran.code == 1 && ran.err.contains("unfinished restore") && !ran.err.contains("--overwrite"), "{ran:?}");
+    }
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let mut loader = leasehold::Client::connect(target.cluster.endpoints()).await.unwrap().loader();
+        loader.put("gate", "sold").await.unwrap();
+        assert!(matches!(loader.flush().await, Err(leasehold::Error::Damaged { .. })));
+    });
+}
+
+#[test]
+fn a_repeat_does_without_the_backups_later_commits_only_if_it_is_told_to() {
+    let (source, targets) = (Site::start(1, 1), [Site::start(1, 1), Site::start(1, 1)]);
+    let live = &local(&source, "live");
+    let _follower = follow(&source, live);
+    kept(&source, live, "gate");
+    let end = || timestamp(&source.report(&["restore", live, "--check"])["timestamp"]);
+    interrupt(&targets[0], live, &[]);
+    let rehearsed = timestamp(&targets[1].report(&["restore", live])["timestamp"]);
+    eventually(end, |&end| end > rehearsed);
+    assert!(targets[1].run(&["restore", live]).err.contains("had ended already"), "time alone has passed");
+
+    kept(&source, live, "sale");
+    for target in targets {
+        let refusal = target.refused(&["restore", live]);
+        let until = refusal.trim_end().rsplit_once("add --until ").expect(&refusal).1;
+        target.ok(&["restore", live, "--until", until]);
+        assert_eq!(target.ok(&["scan"]), "gate\tkept\n");
+    }
 }
 
 #[test]

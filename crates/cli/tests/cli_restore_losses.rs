@@ -245,7 +245,7 @@ fn an_unfinished_restore_begins_again_after_a_range_is_given_up_and_reopened() {
     kept(&source, live, "gate");
     follower.process.kill();
     interrupt(&target, live, &[]);
-    target.flush_by(|key, value| import(&target, &serde_json::json!({ "key": key, "value": value }).to_string()));
+    target.flush_by(|key, value| smuggle(&target, key, Some(&value)));
     target.damage(&[(); 3].map(|()| vec![LARGE]));
     assert_eq!(target.report(&["scrub"])["ok"], false);
     target.ok(&["abandon-range", "--shard=0", "--yes"]);

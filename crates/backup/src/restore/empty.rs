@@ -6,11 +6,12 @@
 //! An unsafe recovery can take the record or a shard back. The shards' own flags and the marker row then still show that the
 //! restore is unfinished, and it begins again under the same rule.
 
+use super::losses::{is_readable, lost};
 use super::{Cluster, Losses, Snapshot, expect_no_loss, heirs, record, reopen_all, snapshot, timestamp, update};
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use leasehold_coordinator::Error;
 use leasehold_proto::format::New;
-use leasehold_proto::restore::{ClusterRestore, Moment, Phase, Progress, Restores};
+use leasehold_proto::restore::{ClusterRestore, Lost, Moment, Phase, Progress, Restores};
 use leasehold_proto::*;
 use std::mem::discriminant;
 
@@ -42,6 +43,20 @@ impl Target {
         let earlier = earlier(cluster, &record(cluster).await?).await?;
         Ok(earlier.map_or(Target::Serving(None), |it| Target::Unfinished(it.moment)))
     }
+}
+
+/// For the repeat of a restore that has ended. Once the history has passed its start, any loss may have been a later one.
+pub async fn expect_nothing_lost(cluster: &impl Cluster) -> Result<()> {
+    let began = record(cluster).await?.cluster.context(HAS_CHANGED)?.began;
+    for portion @ Portion { shard, .. } in cluster.map().portions() {
+        let Lost { loss, ranges, .. } = lost(cluster, portion, None).await?;
+        ensure!(
+            ranges.is_empty() && (loss == Loss::NONE || is_readable(cluster, &[portion], began).await?),
+            "this restore had ended, but shard {shard} has lost rows, and may lack some of the backup's. To bring back those \
+             that are absent, add --shard {shard}. Or restore into a new cluster"
+        );
+    }
+    Ok(())
 }
 
 pub fn unfinished(moment: Moment) -> String {

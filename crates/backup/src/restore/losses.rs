@@ -10,6 +10,7 @@ use anyhow::{Result, bail, ensure};
 use futures_util::future::try_join_all;
 use leasehold_coordinator::Error;
 use leasehold_proto::format::New;
+use leasehold_proto::restore::Lost;
 use leasehold_proto::{ClusterMap, Get, GroupId, Loss, Portion, Reopen, Request, Response, Timestamp};
 
 pub struct Losses {
@@ -57,6 +58,16 @@ impl Losses {
         }
         Ok(())
     }
+}
+
+/// The shard and its heirs note the loss whose restore has `begun`.
+pub(super) async fn lost(cluster: &impl Cluster, portion: Portion, begun: Option<Loss>) -> Result<Lost> {
+    let answers = cluster.call_portions(&[portion], Request::Lost(New(begun))).await?;
+    let lost = answers.into_iter().map(|answer| match answer {
+        Response::Lost(lost) => Ok(lost.0),
+        refusal => Err(Error::from(refusal)),
+    });
+    Ok(lost.collect::<Result<Vec<_>, _>>()?.swap_remove(0))
 }
 
 /// Those that have their keys now.

@@ -7,12 +7,11 @@
 //!
 //! An unsafe recovery of the meta group can lose the record. So the shard is told before the first row, and a repeat is refused.
 
+use super::losses::lost;
 use super::{Cluster, Snapshot, record, reopen_all, snapshot, update};
 use anyhow::{Result, bail, ensure};
-use leasehold_coordinator::Error;
-use leasehold_proto::format::New;
 use leasehold_proto::restore::{Lost, LostRange, Restores, ShardPhase, ShardRestore, is_in_tagged_part};
-use leasehold_proto::{ClusterMap, Loss, Portion, RESTORE_SNAPSHOT, Request, Response, Timestamp};
+use leasehold_proto::{ClusterMap, Loss, META, Portion, RESTORE_SNAPSHOT, RecoveryKind, Timestamp};
 
 const ROW_BY_ROW: &str = "To choose rows, list those that differ with --prefix and --dry-run, and import them";
 
@@ -72,9 +71,7 @@ impl Refill {
             }
         };
         let Missing { since: began, ranges } = missing.clone();
-        if loss != Loss::NONE {
-            lost(cluster, self.portion, Some(loss)).await?;
-        }
+        lost(cluster, self.portion, Some(loss)).await?;
         load(missing).await?;
         let last = if reopen_all(cluster, &[self.portion], began, self.lacks_rows).await? {
             ShardRestore { phase: ShardPhase::Unfinished { began, ranges, is_incomplete: true }, ..next }
@@ -99,8 +96,10 @@ impl Refill {
                 if earlier.until == until {
                     return Ok(None);
                 }
+                // Otherwise the record may have gone back to before a restore of this very moment.
+                let is_the_last = cluster.map().recoveries.0.of(META).all(|it| it.kind == RecoveryKind::Intact);
                 ensure!(
-                    loss == Loss::NONE,
+                    loss == Loss::NONE && is_the_last,
                     "shard {shard} has lost nothing since it was restored up to timestamp {}, so only rows that have been \
                      deleted would come back. {ROW_BY_ROW}",
                     earlier.until
@@ -154,16 +153,6 @@ impl Refill {
             Snapshot::Readable => Ok(true),
         }
     }
-}
-
-/// The shard and its heirs note the loss whose restore has `begun`.
-async fn lost(cluster: &impl Cluster, portion: Portion, begun: Option<Loss>) -> Result<Lost> {
-    let answers = cluster.call_portions(&[portion], Request::Lost(New(begun))).await?;
-    let lost = answers.into_iter().map(|answer| match answer {
-        Response::Lost(lost) => Ok(lost.0),
-        refusal => Err(Error::from(refusal)),
-    });
-    Ok(lost.collect::<Result<Vec<_>, _>>()?.swap_remove(0))
 }
 
 /// Once a restore with `--overwrite` has brought back all their rows.

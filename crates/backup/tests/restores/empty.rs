@@ -2,8 +2,8 @@
 
 use crate::world::{Run, STOPPED, World, block_on};
 use anyhow::{Result, ensure};
-use leasehold_backup::restore::empty::{Claim, Fill, HAS_ROWS, Target};
-use leasehold_backup::restore::{Losses, serve_as_it_is};
+use leasehold_backup::restore::empty::{Claim, Fill, HAS_ROWS, Target, expect_nothing_lost};
+use leasehold_backup::restore::{Losses, record, serve_as_it_is};
 use leasehold_proto::restore::{Moment, Progress};
 use leasehold_proto::*;
 use std::cell::{Cell, RefCell};
@@ -40,7 +40,7 @@ fn restore(run: &Run, overwrite: bool) -> Result<()> {
         match Target::find(run).await? {
             Target::Serving(ended) => {
                 ensure!(ended == Some(MOMENT), HAS_ROWS);
-                Ok(())
+                expect_nothing_lost(run).await
             }
             _ => Fill { moment: MOMENT, began, overwrite, lacks_rows: false, writes_once: true }.run(run, load).await,
         }
@@ -110,6 +110,22 @@ fn no_sale_is_undone_whenever_its_buyer_commits() {
         let outcome = restore(&Run::meddling(world, buy), false);
         assert_exact(world, &outcome, &confirmed.borrow(), step);
     }
+}
+
+#[test]
+fn nor_is_an_import() {
+    let mut refused = 0;
+    for step in all_steps(world()) {
+        let (world, confirmed) = (&world(), RefCell::new(Vec::new()));
+        let import = |at| {
+            confirmed.borrow_mut().extend(SEATS.into_iter().filter(|seat| at == step && world.import(seat, "bob")));
+            true
+        };
+        _ = restore(&Run::meddling(world, import), false);
+        refused += usize::from(confirmed.borrow().is_empty());
+        confirmed.take().into_iter().for_each(|seat| assert_eq!(world.row(seat).unwrap(), "bob", "step {step}"));
+    }
+    assert!(refused > 0);
 }
 
 #[test]
@@ -304,6 +320,10 @@ fn an_unsafe_recovery_that_takes_back_the_record_or_a_shard_undoes_no_later_sale
         for (seat, before) in SEATS.into_iter().zip(before).filter(|it| it.1.as_deref() == Some(b"bob")) {
             assert_eq!(read(seat), before, "step {step}: {seat}");
         }
+        assert!(
+            outcome.is_err() || SEATS.into_iter().all(|seat| read(seat).is_some()),
+            "step {step}: rows are missing"
+        );
         if is_known {
             outcomes[usize::from(outcome.is_ok())] += 1;
             let outcome = outcome.or_else(|_| restore(&Run::new(world), true));
@@ -337,4 +357,35 @@ fn a_restore_fails_and_begins_again_if_it_loses_rows_at_any_step() {
         assert_exact(world, &restore(&Run::new(world), has_opened), &[], step);
     }
     assert!(failed > 0);
+}
+
+#[test]
+fn the_repeat_of_a_restore_that_has_ended_fails_once_its_rows_may_be_lost() {
+    for reopens in [false, true] {
+        let world = &World::new(3, 1, 2_000);
+        restore(&Run::new(world), false).unwrap();
+        world.pass(10_000);
+        restore(&Run::new(world), false).expect("it needs no history while nothing is lost");
+        world.give_up("seat/1", "seat/2");
+        if reopens {
+            let (run, portion) = (&Run::new(world), world.map().portions()[0]);
+            block_on(async { serve_as_it_is(run, portion, &Losses::find(run, &[portion]).await?).await }).unwrap();
+        }
+        assert!(restore(&Run::new(world), false).unwrap_err().to_string().contains("add --shard 0"));
+    }
+
+    let world = &World::new(3, 1, 600_000);
+    let miss = |_| {
+        if world.read(b"seat/1", true).flatten().is_some() {
+            world.nodes.borrow_mut().kill(1);
+        }
+        true
+    };
+    restore(&Run::meddling(world, miss), false).unwrap();
+    let ended = block_on(record(&Run::new(world))).unwrap();
+    world.recover(1, [2, 3]);
+    // As if the meta group were on other nodes.
+    world.set_record(ended);
+    assert!(world.write(world.now(), RESTORE_MARKER, None) && world.read(b"seat/6", true) == Some(None));
+    assert!(restore(&Run::new(world), false).unwrap_err().to_string().contains("add --shard 0"));
 }

@@ -146,15 +146,13 @@ fn a_shard_that_was_reopened_gets_its_lost_rows_or_none() {
     }
 }
 
-/// The swap does to the record what an unsafe recovery of the meta group can.
 #[test]
 fn a_repeat_undoes_no_refund_although_the_record_is_lost() {
     let mut refunds = 0;
     for step in all_steps() {
         let world = &interrupted_at(step);
-        let (refunded, mut record) = (refund(world), block_on(record(&Run::new(world))).unwrap());
-        record.shards.clear();
-        assert_eq!(world.ask_group(META, &Request::Restores(format::New(Some(record.into())))), Response::Done);
+        let refunded = refund(world);
+        world.set_record(Default::default());
         if step % 2 == 0 {
             world.crash();
         } else {
@@ -168,6 +166,27 @@ fn a_repeat_undoes_no_refund_although_the_record_is_lost() {
         }
     }
     assert!(refunds > 0);
+}
+
+#[test]
+fn nor_in_a_shard_that_has_lost_nothing() {
+    for is_first in [true, false] {
+        let world = &World::new(6, 1, 600_000);
+        if !is_first {
+            restore_to(&Run::new(world), 0, Timestamp(8)).unwrap();
+            refund(world).unwrap();
+        }
+        let (map, mut meta) = (world.map(), world.map().replicas(META).to_vec());
+        meta.sort_by_key(|node| !map.replicas(0).contains(node));
+        world.pass(100);
+        world.nodes.borrow_mut().kill(meta[0]);
+        restore(&Run::new(world), 0).unwrap();
+        let refunded = refund(world).unwrap();
+        world.recover(meta[0], [meta[1], meta[2]]);
+        assert_eq!(world.map().recoveries.0.last_term(0), 0, "the shard has had a recovery too");
+        assert!(restore(&Run::new(world), 0).unwrap_err().to_string().contains("has lost nothing since"));
+        assert_eq!(world.row(refunded), None);
+    }
 }
 
 #[test]

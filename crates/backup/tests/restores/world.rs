@@ -5,7 +5,7 @@ use anyhow::{Result, bail, ensure};
 use futures_util::FutureExt;
 use leasehold_backup::restore::Cluster;
 use leasehold_machine::rows::{Hole, Part};
-use leasehold_proto::restore::Moment;
+use leasehold_proto::restore::{Moment, Restores};
 use leasehold_proto::*;
 use leasehold_sim::disk::Rot;
 use std::cell::{Cell, RefCell};
@@ -85,8 +85,16 @@ impl World {
 
     /// As a restore's task writes it.
     pub fn load(&self, key: &str, value: &str, deadline: Timestamp, owner: Timestamp) -> bool {
+        self.pack(key, value, Some(deadline), Some(owner))
+    }
+
+    pub fn import(&self, key: &str, value: &str) -> bool {
+        self.pack(key, value, None, None)
+    }
+
+    fn pack(&self, key: &str, value: &str, deadline: Option<Timestamp>, owner: Option<Timestamp>) -> bool {
         let rows = PackedRows::from_iter([PackedRow::new(key.as_bytes(), Some(value.as_bytes()))]);
-        let writes = PackedWrites { rows, deadline: Some(deadline), closed_by: format::Since(Some(owner)) };
+        let writes = PackedWrites { rows, deadline, closed_by: format::Since(owner) };
         let (start_ts, packed) = (self.now(), Some(writes.into()));
         self.commit(key.as_bytes(), |commit| Commit { start_ts, writes: Vec::new(), packed, ..commit })
     }
@@ -108,6 +116,13 @@ impl World {
             let drop = Request::Snapshot(0, SnapshotCall::Drop { name, at }.into());
             assert_eq!(self.ask_group(META, &drop), Response::Done);
         }
+    }
+
+    /// As an unsafe recovery of the meta group can leave it.
+    pub fn set_record(&self, record: Restores) {
+        let version = block_on(leasehold_backup::restore::record(&Run::new(self))).unwrap().version;
+        let swap = Request::Restores(format::New(Some(Restores { version, ..record }.into())));
+        assert_eq!(self.ask_group(META, &swap), Response::Done);
     }
 
     pub fn pass(&self, ms: u64) {

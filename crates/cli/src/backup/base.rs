@@ -31,6 +31,8 @@ pub struct Writer {
     pub generation: Generation,
     /// Where the generation's commits begin. An older snapshot would leave a gap.
     pub not_before: Timestamp,
+    /// How soon a run must follow one that has stopped, to keep its snapshot. Any will do if the commits since are kept too.
+    pub goes_on_within: Option<Duration>,
     /// Tells its pins from those of a copy of the backup, which has the same id.
     pub place: u64,
     pub skipped: Vec<Skipped>,
@@ -56,7 +58,7 @@ impl Written {
 }
 
 impl Writer {
-    /// Goes on where the journal ends, if the cluster still has that snapshot.
+    /// Goes on where the journal ends, if that is recent and the cluster still has its snapshot.
     pub async fn write(&self) -> Result<Written> {
         let (this, name) = (Arc::new(self.clone()), self.generation.base());
         let found = self.outage.repeat(|| Entries::after(&self.archive, &name, Position::default())).await?;
@@ -67,6 +69,7 @@ impl Writer {
         }
         let is_alike = |it: &Begun| it.cluster == self.db.map().cluster && it.skipped == self.skipped;
         if let Some(begun) = begun.filter(|it| is_alike(it) && it.at >= self.not_before)
+            && self.is_recent(&name, end).await?
             && self.has_parts(&name, &begun).await?
         {
             let Summary { timestamp, rows, .. } = begun.summary();
@@ -83,6 +86,21 @@ impl Writer {
         }
         // A bucket's journal goes on, so that a writer which still runs finds out.
         self.write_after(if self.archive.store.is_shared() { end } else { Position::default() }).await
+    }
+
+    /// A consumer or a long history may keep a snapshot for days.
+    async fn is_recent(&self, name: &str, end: Position) -> Result<bool> {
+        let Some(limit) = self.goes_on_within else { return Ok(true) };
+        let stopped = self.outage.repeat(|| Journal::modified(&self.archive.store, name, end)).await?;
+        // A time that lies ahead shows a wrong clock.
+        let is_recent = stopped.elapsed().unwrap_or_else(|ahead| ahead.duration()) <= limit;
+        if !is_recent {
+            let minutes = limit.as_secs() / 60;
+            output::note(format_args!(
+                "The last run did not stop within the last {minutes} minutes, so this begins anew."
+            ));
+        }
+        Ok(is_recent)
     }
 
     /// A node may have written some to a folder that it had not mounted.

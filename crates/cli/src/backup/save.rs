@@ -23,6 +23,7 @@ use std::os::unix::fs::{MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Once;
+use std::time::Duration;
 use tempfile::TempPath;
 
 /// Write one consistent snapshot of a serving cluster to a file or to S3, or keep a backup current
@@ -79,6 +80,7 @@ pub fn run(Args { location, key_file, rate_mib, follow, schedule, skip, common }
             archive,
             generation: Generation::FIRST,
             not_before: Timestamp::NONE,
+            goes_on_within: Some(Duration::from_secs(10 * 60)),
             place: 0,
             skipped,
             bytes_per_sec,

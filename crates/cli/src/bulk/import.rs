@@ -2,13 +2,15 @@
 //!
 //! Invariant: when it stops at a bad line, every line before that is loaded, and none after it.
 
-use super::backslashes::{Backslashes, Reader};
+use super::backslashes::{self, Backslashes};
 use crate::backup::Progress;
+use crate::backup::restore::live::Live;
 use crate::data::Common;
 use crate::file::FileArg;
 use crate::output;
 use anyhow::{Context, Error, Result, anyhow, bail, ensure};
 use leasehold::{Client, Loader};
+use leasehold_backup::restore::{empty, record};
 use leasehold_flags as flags;
 use leasehold_local::Interrupts;
 use leasehold_proto::PackedRow;
@@ -39,7 +41,7 @@ pub struct Args {
     /// How fast rows are written, in MiB a second [default: no limit into an empty cluster, otherwise 4 for each node]
     #[arg(long, value_name = "MIB", value_parser = flags::size(flags::MIB, 1..=1 << 20))]
     rate_mib: Option<u64>,
-    /// What a backslash within a key or value means [default: an escape if `scan --json` prints it so, otherwise refused]
+    /// What a backslash within a key or value means. Without this it is refused, unless its line says, as those of `scan --json` do
     #[arg(long, value_name = "MEANING")]
     backslashes: Option<Backslashes>,
     #[command(flatten)]
@@ -55,6 +57,7 @@ struct Line<'a> {
     #[serde(deserialize_with = "Option::deserialize")]
     value: Option<String>,
     ttl: Option<NonZeroU32>,
+    backslashes: Option<Backslashes>,
 }
 
 /// Some lines, up to a bad one if there is one.
@@ -62,8 +65,6 @@ struct Line<'a> {
 struct Block {
     rows: Vec<u8>,
     lines: u64,
-    /// The first of them whose escapes may have been meant literally.
-    doubtful: Option<u64>,
     next_is_bad: Option<Error>,
 }
 
@@ -71,6 +72,10 @@ pub fn run(Args { file, overwrite, rate_mib, backslashes, common }: Args) -> Res
     let mut input = BufReader::new(file.open()?);
     let (rows, bytes) = common.target.with_threads(4, Client::builder().name("leasehold import"), async |db| {
         let is_empty = async || {
+            // Its shards would refuse too, and advise nothing.
+            if let Some(restore) = record(&Live::new(db)).await?.unfinished() {
+                bail!("{}. Finish that first: see `leasehold status`", empty::unfinished(restore.moment));
+            }
             let is_empty = super::is_empty(db).await?;
             ensure!(is_empty || overwrite, "the cluster has rows already: give --overwrite to load these among them");
             Ok(is_empty)
@@ -100,19 +105,11 @@ type Blocks = mpsc::Receiver<io::Result<JoinHandle<Block>>>;
 /// Gives the rows and their bytes.
 async fn load(mut loader: Loader, mut blocks: Blocks, file: &FileArg) -> Result<(usize, usize)> {
     let (mut lines, mut rows, mut bytes, mut progress) = (0, 0, 0, Progress::start());
-    let mut has_doubted = false;
     while let Some(block) = blocks.recv().await {
         let block = block.with_context(|| format!("cannot read {file}"))?.await?;
         for row in PackedRow::all_in(&block.rows) {
             (rows, bytes) = (rows + 1, bytes + row.bytes());
             loader.write(row).await?;
-        }
-        if let Some(line) = block.doubtful.filter(|_| !std::mem::replace(&mut has_doubted, true)) {
-            output::note(format_args!(
-                "Backslashes are read as the escapes of `scan --json`, first in line {}. If the file is not from that, \
-                 load it again with --overwrite --backslashes literal.",
-                lines + line + 1
-            ));
         }
         lines += block.lines;
         if let Some(problem) = block.next_is_bad {
@@ -154,7 +151,7 @@ fn parse(mut text: &[u8], backslashes: Option<Backslashes>) -> Block {
     while !text.is_empty() {
         let rest = text;
         let line = &rest[..text.skip_until(b'\n').expect("reading memory cannot fail")];
-        if let Err(problem) = parse_line(line, backslashes, &mut block) {
+        if let Err(problem) = parse_line(line, backslashes, &mut block.rows) {
             return Block { next_is_bad: Some(problem), ..block };
         }
         block.lines += 1;
@@ -162,7 +159,7 @@ fn parse(mut text: &[u8], backslashes: Option<Backslashes>) -> Block {
     block
 }
 
-fn parse_line(line: &[u8], backslashes: Option<Backslashes>, block: &mut Block) -> Result<()> {
+fn parse_line(line: &[u8], flag: Option<Backslashes>, rows: &mut Vec<u8>) -> Result<()> {
     ensure!(line.len() <= MAX_LINE_BYTES, "it is longer than {} MiB", MAX_LINE_BYTES >> 20);
     let line = line.strip_prefix("\u{feff}".as_bytes()).unwrap_or(line).trim_ascii_end();
     match line.trim_ascii_start() {
@@ -171,14 +168,13 @@ fn parse_line(line: &[u8], backslashes: Option<Backslashes>, block: &mut Block) 
         [0xff, 0xfe, ..] | [0xfe, 0xff, ..] => bail!("it is in UTF-16: save it as UTF-8"),
         _ => bail!(r#"expected one object such as {{"key":"seat/1","value":"ann"}}, as `scan --json` prints"#),
     }
-    let Line { key, value, ttl } = serde_json::from_slice(line)
+    let Line { key, value, ttl, backslashes: mark } = serde_json::from_slice(line)
         .map_err(|error| anyhow!(error.to_string().replace(" at line 1 column", " at column")))?;
-    let mut reader = Reader::new(backslashes, line);
-    let key = reader.bytes(&key).context("in its key")?;
-    let value = value.as_deref().map(|value| reader.bytes(value)).transpose().context("in its value")?;
+    let bytes = |text| backslashes::read(text, mark, flag);
+    let key = bytes(&key).context("in its key")?;
+    let value = value.as_deref().map(bytes).transpose().context("in its value")?;
     let row = PackedRow { key: &key, value: value.as_deref(), ttl };
     Loader::check(&row)?;
-    row.append_to(&mut block.rows);
-    block.doubtful = block.doubtful.or(reader.has_doubted.then_some(block.lines));
+    row.append_to(rows);
     Ok(())
 }

@@ -82,6 +82,16 @@ impl Gate {
     }
 }
 
+/// Writes or deletes a row although its shard is closed.
+pub fn smuggle(site: &Site, key: &str, value: Option<&str>) {
+    let mut gate = Gate::at(site, &[key]);
+    match value {
+        Some(value) => gate.txn.put(key, value),
+        None => gate.txn.delete(key),
+    }
+    gate.commit();
+}
+
 /// Starts a restore that must wait for each of the keys. One into an empty cluster is refused beside a lock, so it waits
 /// for its marker, with the shards closed, until they are taken.
 pub fn start_held<const N: usize>(site: &Site, restore: &[&str], keys: [&str; N]) -> (Talk, [Gate; N]) {

@@ -4,11 +4,12 @@
 //!
 //! It lands above `max_read_ts`, and so above every version and every read here. It has a verdict, so a late copy writes
 //! nothing. It takes no key that somebody holds, and the feed lists it. What it leaves out is the lookup of each row:
-//! it has read nothing, so no version can conflict with it.
+//! it has read nothing, so no version can conflict with it. A shard that a restore has closed takes only that restore's.
 
 use super::validate::{Checked, MAX_LOGGED_BYTES, at_most, require};
-use super::{Act, Effects, Snapshot, invalid, verdict};
+use super::{Act, Effects, Snapshot, invalid, replay, verdict};
 use crate::table::effect::Change;
+use leasehold_machine::rows::NEWEST;
 use leasehold_proto::limits::MAX_VALUE_BYTES;
 use leasehold_proto::*;
 
@@ -43,10 +44,13 @@ pub(super) fn commit<'a>(
         let why = "it has been reopened or has lost rows, or another restore has taken over";
         return Err(Response::Invalid(format!("shard {} is no longer closed for this restore: {why}", s.shard)).into());
     }
-    if deadline.is_some_and(|deadline| at > deadline) {
-        verdict::roll_back(s, txn, AbortReason::Requested, commit.start_ts, fx);
-        return Ok(Response::TooOld.into());
-    }
+    let admitted = match closed_by.0 {
+        _ if deadline.is_some_and(|deadline| at > deadline) => Err(Response::TooOld.into()),
+        None => replay::admit_keys(s, rows.keys(), NEWEST),
+        Some(_) => Ok(()),
+    };
+    // So that no copy of this request commits once the shard has opened.
+    admitted.inspect_err(|_| _ = verdict::roll_back(s, txn, AbortReason::Requested, commit.start_ts, fx))?;
     let is_quiet = table.totals().memory.total() == 0 && s.queues.waiting() == 0;
     let mut keys = rows.keys().take_while(|_| !is_quiet);
     if let Some(blocker) = keys.find_map(|key| s.graph().blockers(txn, key, false, table.find(key)).next()) {

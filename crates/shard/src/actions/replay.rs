@@ -33,7 +33,7 @@ pub(super) fn admit_lock(s: &Snapshot, lock: &Lock, restores: bool) -> Act<()> {
 }
 
 /// For keys that are absent, or whose rows are to be changed: the restore may write those again.
-pub(super) fn admit_keys<'k>(s: &Snapshot, mut keys: impl Iterator<Item = &'k Key>, at: Timestamp) -> Act<()> {
+pub(super) fn admit_keys(s: &Snapshot, mut keys: impl Iterator<Item: AsRef<[u8]>>, at: Timestamp) -> Act<()> {
     if may_lack_rows(s, at) { refuse(s, keys.find(is_hidden)) } else { Ok(()) }
 }
 
@@ -56,12 +56,12 @@ fn may_lack_rows(s: &Snapshot, at: Timestamp) -> bool {
     is_left_unfinished(s) || s.state.missing.superseded.affects(at)
 }
 
-fn is_hidden(key: &&Key) -> bool {
-    !key.starts_with(RESTORE_MARKER)
+fn is_hidden(key: &impl AsRef<[u8]>) -> bool {
+    !key.as_ref().starts_with(RESTORE_MARKER)
 }
 
-fn refuse(s: &Snapshot, key: Option<&Key>) -> Act<()> {
-    match key.cloned() {
+fn refuse(s: &Snapshot, key: Option<impl AsRef<[u8]>>) -> Act<()> {
+    match key.map(|key| Key::copy_from_slice(key.as_ref())) {
         None => Ok(()),
         key if is_left_unfinished(s) || s.state.missing.superseded.is_replaying() => {
             Err(Response::Damaged { shard: s.shard, key }.into())

@@ -68,6 +68,7 @@ impl Keeper {
             archive,
             generation,
             not_before: Timestamp::NONE,
+            goes_on_within: None,
             place,
             skipped: Vec::new(),
             bytes_per_sec,

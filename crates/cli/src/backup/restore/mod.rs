@@ -210,6 +210,7 @@ impl Args {
             shard.filter(|_| !self.overwrite).map(|portion| Refill { portion, until, began, lacks_rows })
         };
         if self.has_ended(live, source, before, &losses, refill(source)).await? {
+            vet::expect_all_rows(source, None, self.incomplete).await.with_context(|| self.refused())?;
             return Ok(Outcome::Repeat);
         }
         self.vet(source, Needed::Moment(cluster, self.prefix.as_ref())).await?;
@@ -258,7 +259,7 @@ impl Args {
         loaded.map_err(|error| crate::bulk::incomplete(error, "restore", &again))
     }
 
-    /// Whether this repeats a restore that has ended. Fails unless the cluster can take it.
+    /// Whether this repeats a restore that has ended, and has brought all that this would. Fails unless the cluster can take it.
     async fn has_ended(
         &self,
         live: &Live<'_>,
@@ -283,10 +284,12 @@ impl Args {
                 return refill.has_ended(live).await;
             }
             _ if self.overwrite || self.prefix.is_some() => {}
-            (Target::Serving(ended), ..) => {
-                let is_repeat = losses.is_empty() && ended.is_some_and(|moment| source.go_on_with(moment).is_ok());
-                ensure!(is_repeat, empty::HAS_ROWS);
-                return Ok(true);
+            (Target::Serving(None), ..) => bail!(empty::HAS_ROWS),
+            (Target::Serving(Some(moment)), ..) => {
+                let refuse =
+                    |why| anyhow!("{}. It was restored up to timestamp {}, but {why}", empty::HAS_ROWS, moment.until);
+                source.go_on_with(moment).map_err(refuse)?;
+                return empty::expect_nothing_lost(live).await.map(|()| true);
             }
         }
         Ok(false)

@@ -14,7 +14,6 @@ use anyhow::Result;
 use futures_util::TryStreamExt;
 use leasehold::{Client, Key, Range};
 use leasehold_proto::{PackedRow, prefix_end};
-use serde_json::json;
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::num::NonZeroU32;
@@ -51,9 +50,9 @@ pub async fn list(
             let verb = if row.value.is_some() { "put" } else { "delete" };
             return Ok(output::line(format!("{verb}\t{}", spell(row.key)))?);
         }
-        let mut line = json!({ "key": spell(row.key), "value": row.value.map(spell) });
-        row.ttl.into_iter().for_each(|ttl| line["ttl"] = json!(ttl));
-        Ok(output::json(&line)?)
+        let mut line = Vec::new();
+        output::importable(&mut line, row);
+        Ok(output::line(String::from_utf8(line)?)?)
     };
     compare(cluster, source, prefix, rate, print).await
 }

@@ -86,7 +86,7 @@ impl Source {
         Ok(())
     }
 
-    /// Takes the moment and the base of an earlier run, unless that was of something else.
+    /// Takes the moment and the base of an earlier run, unless that was of something else, or of less than is asked for now.
     pub fn go_on_with(&mut self, moment: Moment) -> Result<()> {
         let has_it = match &self.kept {
             Kept::Parts(contents) => contents.plans(moment.until).any(|plan| {
@@ -96,6 +96,16 @@ impl Source {
         };
         ensure!(has_it, "this is another backup, or no longer has the parts that it began with");
         ensure!(self.asked.is_none() || self.until == moment.until, "this one is up to timestamp {}", self.until);
+        let has_gone_on = match &self.kept {
+            Kept::Parts(contents) => contents.has_commits_after(moment.until),
+            _ => self.until > moment.until,
+        };
+        ensure!(
+            self.asked.is_some() || !has_gone_on,
+            "the backup has later commits, up to timestamp {}. To do without them, add --until {}",
+            self.until,
+            moment.until
+        );
         (self.asked, self.until, self.base) = (Some(Until::Timestamp(moment.until)), moment.until, Some(moment.base));
         Ok(())
     }

@@ -29,6 +29,11 @@ pub async fn source(source: &mut Source, needed: Needed<'_>, may_lack_rows: bool
         Needed::Everything => source.check_all().await.map(|()| None)?,
         Needed::Moment(cluster, prefix) => source.check_needed(cluster, prefix).await.map(|()| prefix)?,
     };
+    expect_all_rows(source, prefix, may_lack_rows).await
+}
+
+/// It reads few parts.
+pub async fn expect_all_rows(source: &Source, prefix: Option<&Key>, may_lack_rows: bool) -> Result<()> {
     match &*why_it_lacks_rows(source, prefix).await?.join(", and ") {
         "" => {}
         why if may_lack_rows => output::note(format_args!("The backup lacks rows: {why}.")),
