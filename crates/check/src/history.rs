@@ -255,6 +255,9 @@ pub enum Event {
         from: String,
         to: String,
         rows: Vec<(String, String)>,
+        /// Those whose keys holds publish, if they were read.
+        #[serde(default)]
+        published: Option<BTreeMap<String, String>>,
     },
     /// A step of a hold that publishes rows. No transaction of the history uses their keys.
     Basket {
@@ -271,10 +274,12 @@ pub enum Event {
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         search: bool,
     },
-    /// The next commit to such keys that a consumer got.
+    /// The next commit to such keys that a consumer got. Its timestamp is needed only to judge a restore.
     Shown {
         t: Micros,
         consumer: String,
+        #[serde(default, with = "json::timestamp")]
+        commit_ts: u64,
         writes: Vec<(String, Option<String>)>,
     },
     /// A step on a counter that no transaction of the history uses.

@@ -747,6 +747,30 @@ fn a_published_row_is_missed_or_outlives_its_hold() {
 }
 
 #[test]
+fn a_restored_backup_has_the_published_rows_of_its_timestamp() {
+    let restored = |at: u64, published: Value| {
+        let shown = |ts: u64, writes| json!({"type": "shown", "consumer": "map", "commit_ts": ts, "writes": writes});
+        Story::new()
+            .line(json!({"type": "watch", "consumer": "map", "from": "a", "to": "z", "after": 1}))
+            .publish("ann", json!({"seat": "a"}))
+            .timed(shown(10, json!([["seat", "a"]])))
+            .basket("ann", json!({"end": {"sale": "sold"}}))
+            .timed(shown(20, json!([["seat", "sold"]])))
+            .line(json!({"type": "fed_through", "consumer": "map", "through": 30}))
+            .timed(json!({"type": "restored", "at": at, "from": "a", "to": "z", "rows": [], "published": published}))
+    };
+    let states = [(9, json!({})), (10, json!({"seat": "a"})), (20, json!({"seat": "sold"}))];
+    for (at, right) in &states {
+        restored(*at, right.clone()).passes();
+        states
+            .iter()
+            .filter(|it| it.0 != *at)
+            .for_each(|it| _ = restored(*at, it.1.clone()).shows(&[Kind::WrongBasket]));
+    }
+    restored(9, json!({"seat": "b"})).shows(&[Kind::WrongBasket]);
+}
+
+#[test]
 fn a_seat_map_shows_a_wrong_step() {
     let sale = || published().basket("ann", json!({"end": {"sale": "sold"}}));
     sale().shown(json!([["id", null], ["seat", "sold"]])).passes();

@@ -1,10 +1,13 @@
 //! Published rows in backups and restores, and at their limits.
 
+mod backup_support;
 mod cli_support;
 
-use cli_support::{Site, eventually};
+use backup_support::{Gate, exit_code, wait_for_a_waiter, wait_out_the_history};
+use cli_support::{Site, Talk, eventually};
 use leasehold::limits::{MAX_PUBLISHED_BYTES, MAX_PUBLISHED_ROWS};
 use leasehold::{Client, Error, HoldHandle, Range, Result};
+use leasehold_local::Options;
 use std::time::Duration;
 use tokio::runtime::Runtime;
 
@@ -54,4 +57,53 @@ fn a_hold_publishes_up_to_the_limits_over_all_its_detaches() {
             assert_eq!(count(&db, "m").await + count(&db, prefix).await, 0);
         }
     });
+}
+
+/// All the rows are lost. The restore's first run stops at the gate, and its repeat comes after the history has passed.
+#[test]
+fn to_a_shards_restore_a_published_row_is_no_applications_write() {
+    let site = Site::with(|options| Options { nodes: 1, shards: 1, history: Some(Duration::from_secs(1)), ..options });
+    let seats = ["held-before", "held-meanwhile", "lapsed", "not-bought", "refunded", "sold", "unlocked"];
+    site.script(String::from_iter(seats.iter().chain(&["gate"]).map(|seat| format!("put {seat} ann\n"))));
+    let runtime = Runtime::new().unwrap();
+    let db = &runtime.block_on(Client::connect(site.cluster.endpoints())).unwrap();
+    let hold = async |seat: &str| publish(db, &[(seat.into(), "held".into())]).await.unwrap();
+    let resume = async |seat| db.resume(hold(seat).await).await.unwrap();
+    let lapse = async |handle| db.resume(handle).await.unwrap().rollback().await.unwrap();
+    runtime.block_on(hold("basket"));
+    site.ok(&["backup", "night"]);
+    site.script(String::from_iter(seats.iter().chain(&["gate"]).map(|seat| format!("delete {seat}\n"))));
+
+    let before = runtime.block_on(hold("held-before"));
+    let gate = Gate::at(&site, &seats[1..].iter().chain(&["gate"]).copied().collect::<Vec<_>>());
+    let mut first = Talk::start(site.command(&["restore", "night", "--shard=0"]));
+    wait_for_a_waiter(&site);
+    first.process.kill();
+    gate.commit();
+    let meanwhile = runtime.block_on(async {
+        site.script("put refunded bob\ndelete refunded\n");
+        for seat in ["lapsed", "refunded", "lapsed", "refunded"] {
+            lapse(hold(seat).await).await;
+        }
+        resume("not-bought").await.commit().await.unwrap();
+        let mut buyer = resume("sold").await;
+        buyer.put("sold", "bob");
+        buyer.commit().await.unwrap();
+        let mut browser = resume("unlocked").await;
+        browser.lock(["other"]).await.unwrap();
+        browser.unlock(["unlocked"]).await.unwrap();
+        browser.detach(HOUR).await.unwrap();
+        hold("held-meanwhile").await
+    });
+    wait_out_the_history(&site);
+
+    let repeat = Talk::start(site.command(&["restore", "night", "--shard=0"]));
+    for handle in [before, meanwhile] {
+        wait_for_a_waiter(&site);
+        runtime.block_on(lapse(handle));
+    }
+    assert_eq!(exit_code(repeat), 0);
+    let rows =
+        "basket held,gate ann,held-before ann,held-meanwhile ann,lapsed ann,not-bought ann,sold bob,unlocked ann,";
+    assert_eq!(site.ok(&["scan"]).replace('\t', " ").replace('\n', ","), rows);
 }

@@ -104,15 +104,17 @@ pub enum Lookup {
     Get(Get),
     Scan(Scan),
     Lock(Lock),
+    Verify(New<9, Box<crate::Verify>>),
 }
 
 impl Request {
-    /// The same request, for which a missing row is absent.
+    /// The same request, for which a missing row is absent, and a published one is no write.
     pub fn for_a_restore(self) -> Request {
         Request::Restoring(New(Box::new(match self {
             Request::Get(get) => Lookup::Get(get),
             Request::Scan(scan) => Lookup::Scan(scan),
             Request::Lock(lock) => Lookup::Lock(lock),
+            Request::Verify(verify) => Lookup::Verify(New(verify)),
             other => return other,
         })))
     }
@@ -124,6 +126,7 @@ impl From<Lookup> for Request {
             Lookup::Get(get) => Request::Get(get),
             Lookup::Scan(scan) => Request::Scan(scan),
             Lookup::Lock(lock) => Request::Lock(lock),
+            Lookup::Verify(verify) => Request::Verify(verify.0),
         }
     }
 }

@@ -70,3 +70,6 @@ pub fn counts_from(lease_ms: u32, reading: LeaseTime, arrived: LeaseTime) -> Lea
 
 /// For this long after a record is opened or a commit comes, a shard keeps a recent timestamp at hand.
 pub const KEEP_RECENT_MS: u64 = 250;
+
+/// A published version has this ttl, and is in no expiry queue. So it expires only once it has been restored from a backup.
+pub const PUBLISHED_TTL: crate::Ttl = crate::Ttl::new(1).unwrap();

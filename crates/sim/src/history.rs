@@ -74,6 +74,10 @@ pub struct History {
     pub waits: Vec<LockWait>,
     /// The shards' own commits that are on two disks, for expired and published rows: by which shard, and when they were logged.
     pub expiries: BTreeMap<TxnId, (GroupId, Micros, Writes)>,
+    /// Each deletion that a replica has stored, and the earlier write that it names if it withdraws a published row.
+    pub deletions: BTreeMap<(Key, Timestamp), Option<Timestamp>>,
+    /// The cluster has had a format with withdrawals from its start.
+    pub has_withdrawals: bool,
     pub searches: Vec<Search>,
     /// The start timestamp in each transaction's request to detach.
     pub detached_at: FxHashMap<TxnId, Timestamp>,

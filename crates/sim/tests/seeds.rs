@@ -111,6 +111,7 @@ fn published_rows_follow_their_holds() {
         "judged: first rows",
         "judged: changed rows",
         "judged: withdrawn rows",
+        "judged: withdrawals",
         "judged: rows of ended holds",
         "judged: published rows gone on time",
         "judged: sales of published rows",

@@ -54,11 +54,7 @@ pub fn expect_finalized(cluster: &impl Cluster) -> Result<()> {
     if cluster.map().format >= 8 { Ok(()) } else { bail!(Error::Invalid(NOT_FINALIZED.into())) }
 }
 
-/// It is empty until the cluster has format 8.
 pub async fn record(cluster: &impl Cluster) -> Result<Restores> {
-    if !cluster.map().has(8) {
-        return Ok(Restores::default());
-    }
     match cluster.call(META, Request::Restores(New(None))).await? {
         Response::Restores(record) => Ok(*record.0),
         refusal => bail!(Error::from(refusal)),

@@ -10,9 +10,12 @@
 use super::losses::lost;
 use super::{Cluster, Snapshot, record, reopen_all, snapshot, update};
 use anyhow::{Result, bail, ensure};
+use leasehold_coordinator::Error;
 use leasehold_proto::restore::{Lost, LostRange, Restores, ShardPhase, ShardRestore, is_in_tagged_part};
 use leasehold_proto::{ClusterMap, Loss, META, Portion, RESTORE_SNAPSHOT, RecoveryKind, Timestamp};
 
+const NOT_FINALIZED: &str = "the cluster's upgrade is not finalized, so a shard cannot tell a basket that has lapsed from a \
+    row that was deleted. Run `leasehold finalize` first, or give --overwrite";
 const ROW_BY_ROW: &str = "To choose rows, list those that differ with --prefix and --dry-run, and import them";
 
 /// What one run is asked to do.
@@ -28,7 +31,7 @@ pub struct Refill {
 /// Which rows it may write, if they are absent.
 #[derive(Clone)]
 pub struct Missing {
-    /// None that has had a commit since.
+    /// None that an application has written or deleted since.
     pub since: Timestamp,
     ranges: Vec<LostRange>,
 }
@@ -85,6 +88,7 @@ impl Refill {
 
     /// `None` if it has ended.
     async fn plan(self, cluster: &impl Cluster) -> Result<Option<Plan>> {
+        ensure!(cluster.map().has(9), Error::Invalid(NOT_FINALIZED.into()));
         let (Refill { portion, until, .. }, shard) = (self, self.portion.shard);
         let Lost { loss, ranges, has_begun } = lost(cluster, portion, None).await?;
         // Read second, since another run may reopen the shard and end in between.

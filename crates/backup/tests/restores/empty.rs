@@ -6,7 +6,9 @@ use leasehold_backup::restore::empty::{Claim, Fill, HAS_ROWS, Target, expect_not
 use leasehold_backup::restore::{Losses, record, serve_as_it_is};
 use leasehold_proto::restore::{Moment, Progress};
 use leasehold_proto::*;
+use rand::{Rng, SeedableRng, rngs::SmallRng};
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 
 const MOMENT: Moment = Moment { backup: 7, base: Timestamp(1), until: Timestamp(2) };
 /// The backup has them all as Ann's.
@@ -388,4 +390,35 @@ fn the_repeat_of_a_restore_that_has_ended_fails_once_its_rows_may_be_lost() {
     world.set_record(ended);
     assert!(world.write(world.now(), RESTORE_MARKER, None) && world.read(b"seat/6", true) == Some(None));
     assert!(restore(&Run::new(world), false).unwrap_err().to_string().contains("add --shard 0"));
+}
+
+/// Each seed stops several runs, with crashes, splits, late copies, sales and imports in between.
+#[test]
+fn seeds_of_interrupted_restores_undo_no_write_and_end_whole() {
+    let (steps, mut outcomes) = (all_steps(world()), [0; 2]);
+    for seed in 0..40 {
+        let (world, mut rng, mut sold) = (&world(), SmallRng::seed_from_u64(seed), BTreeSet::new());
+        let runs = Vec::from_iter((0..4).map(|_| Run::stopping_at(world, rng.random_range(steps.clone()))));
+        for (stopped, run) in runs.iter().enumerate() {
+            _ = restore(run, false);
+            for _ in 0..3 {
+                let seat = SEATS[rng.random_range(0..SEATS.len())];
+                match rng.random_range(0..7) {
+                    0 => world.crash(),
+                    1 => world.split(),
+                    2 | 3 => runs[rng.random_range(0..=stopped)].echo(),
+                    4 => sold.extend(world.put(seat, Some("bob")).then_some(seat)),
+                    _ => sold.extend(world.import(seat, "bob").then_some(seat)),
+                }
+            }
+        }
+        let is_restored = restore(&Run::new(world), false).is_ok();
+        assert!(is_restored || !sold.is_empty(), "seed {seed}: it is refused for nothing");
+        outcomes[usize::from(is_restored)] += 1;
+        for seat in SEATS {
+            let expected = if sold.contains(seat) { Some("bob") } else { is_restored.then_some("ann") };
+            assert_eq!(world.row(seat).as_deref(), expected, "seed {seed}: {seat}");
+        }
+    }
+    assert!(outcomes.iter().all(|&count| count > 0), "{outcomes:?}");
 }

@@ -24,7 +24,7 @@ use super::operator::Operator;
 use super::recorded::spell;
 use super::stage::Stage;
 use super::workload::{baskets::BASKETS, prefix};
-use super::{bases, load};
+use super::{bases, load, restore};
 use crate::history::{Event, Recorder, now};
 
 /// How long each gets to reach the end.
@@ -100,7 +100,7 @@ impl Followers<'_> {
                     let (consumer, commit_ts) = (consumer.clone(), committed.commit_ts.0);
                     let is_shown = !writes.is_empty() && writes.iter().all(|(key, _)| self.is_published(key));
                     self.recorder.record(&match is_shown {
-                        true => Event::Shown { t: now(), consumer, writes },
+                        true => Event::Shown { t: now(), consumer, commit_ts, writes },
                         false => Event::Fed { t: now(), consumer, commit_ts, writes },
                     })?;
                     seen.push(committed.commit_ts);
@@ -181,13 +181,14 @@ impl Followers<'_> {
         let operator = Operator { binary: self.operator.binary.clone(), endpoints: cluster.endpoints() };
         let (db, began) = (Client::connect(cluster.endpoints()).await?, Instant::now());
         let watch = db.watch_with(.., WatchOptions::default().name("restore")).await?;
-        let output = operator.command(&["restore", &self.folder(), "--until", &at.to_string()]).output()?;
-        ensure!(output.status.success(), "the restore failed: {}", String::from_utf8_lossy(&output.stderr));
+        let backed_up = bases::all_rows(&contents.archive, &contents.plan(Timestamp(at))?).await?;
+        let lasting =
+            backed_up.iter().find(|(_, (_, ttl))| ttl.is_none()).map(|(key, (value, _))| (&key[..], &value[..]));
+        restore::twice(&operator, &db, &["restore", &self.folder(), "--until", &at.to_string()], lasting).await?;
         let (from, to) = self.range();
         let mut rows = BTreeMap::from_iter(db.snapshot().await?.scan(.., usize::MAX).await?);
         // A ttl starts anew there, so the scan may have come too late for a row that the restore did write.
         let took = began.elapsed();
-        let backed_up = bases::all_rows(&contents.archive, &contents.plan(Timestamp(at))?).await?;
         for (key, (value, ttl)) in last_puts(watch, db.timestamp().await?).await? {
             if ttl.is_some_and(|ttl| took >= Duration::from_secs(ttl.get().into()))
                 && backed_up.get(&key[..]) == Some(&(value.to_vec(), ttl))
@@ -196,8 +197,15 @@ impl Followers<'_> {
             }
         }
         let rows = rows.into_iter().map(|(key, value)| (spell(&key), spell(&value)));
-        let rows = rows.filter(|(key, _)| !self.is_published(key)).collect();
-        self.recorder.record(&Event::Restored { t: now(), at, from, to, rows })
+        let (published, rows): (Vec<_>, _) = rows.partition(|(key, _)| self.is_published(key));
+        self.recorder.record(&Event::Restored {
+            t: now(),
+            at,
+            from,
+            to,
+            rows,
+            published: Some(BTreeMap::from_iter(published)),
+        })
     }
 
     fn reached(&self) -> Result<Timestamp> {

@@ -21,6 +21,7 @@ mod node_faults;
 pub mod operator;
 mod recorded;
 mod regions;
+mod restore;
 mod rot;
 mod splits;
 mod stage;

@@ -267,11 +267,13 @@ impl Loader {
             Event::Look { t, asked, key, value, search: is_search } => {
                 self.history.published.looks.push(Look { asked: in_range(asked)?, at: at(t)?, key, value, is_search });
             }
-            Event::Shown { t, consumer, writes } => {
-                self.history.published.feeds.entry(consumer).or_default().push((at(t)?, writes));
+            Event::Shown { t, consumer, commit_ts, writes } => {
+                self.history.published.feeds.entry(consumer).or_default().push((at(t)?, commit_ts, writes));
             }
-            Event::Restored { t, at: ts, from, to, rows } => {
+            Event::Restored { t, at: ts, from, to, rows, published } => {
                 self.history.restores += 1;
+                let restored = at(t)?;
+                self.history.published.restores.extend(published.map(|rows| (restored, ts, rows)));
                 let name = format!("restore {}", self.history.restores);
                 // As a snapshot that began before anything else, it may have any timestamp.
                 self.begin(name.clone(), name.clone(), Txn { start_now: true, began: at(0)?, ..Txn::default() })?;

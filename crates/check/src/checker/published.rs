@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use rustc_hash::FxHashMap;
 
 use super::conditions::{Conditions, HANDOFF, OVERRUN};
-use super::model::{History, Line, Moment, NEVER};
+use super::model::{Feed, History, Line, Moment, NEVER, Ts};
 use super::report::{Findings, Kind};
 use crate::history::{BasketStep, Micros};
 
@@ -17,7 +17,9 @@ pub struct Published {
     baskets: BTreeMap<String, Basket>,
     pub looks: Vec<Look>,
     /// Each consumer's commits, in order.
-    pub feeds: BTreeMap<String, Vec<(Moment, Writes)>>,
+    pub feeds: BTreeMap<String, Vec<(Moment, Ts, Writes)>>,
+    /// What backups have restored of these keys, and to which timestamp.
+    pub restores: Vec<(Moment, Ts, BTreeMap<String, String>)>,
 }
 
 type Writes = Vec<(String, Option<String>)>;
@@ -122,6 +124,7 @@ pub fn check(history: &History, conditions: &Conditions, findings: &mut Findings
     }
     history.published.looks.iter().for_each(|look| judge.look(look, findings));
     history.published.feeds.values().for_each(|commits| judge.feed(commits, findings));
+    history.published.restores.iter().for_each(|(at, ts, rows)| judge.restore(at.line, *ts, rows, findings));
 }
 
 fn wrong(findings: &mut Findings, message: String, lines: [Line; 2]) {
@@ -173,10 +176,41 @@ impl Judge<'_> {
         }
     }
 
+    /// It has what each consumer that was watching at `ts` had last got by then, and no value that came later.
+    fn restore(&self, line: Line, ts: Ts, rows: &BTreeMap<String, String>, findings: &mut Findings) {
+        // The others are counters, whose values repeat.
+        let of_baskets = BTreeMap::from_iter(rows.iter().filter(|(key, _)| !self.of(key).is_empty()));
+        for (&key, &value) in &of_baskets {
+            if !self.of(key).iter().any(|row| row.value == value || row.basket.is_sold_as(value)) {
+                wrong(findings, format!("{key:?} was restored as {value:?}, which nobody had published"), [line; 2]);
+            }
+        }
+        let was_watching = |feed: &&Feed| feed.after <= ts && feed.through.is_some_and(|(through, _)| ts <= through);
+        for feed in self.history.feeds.iter().filter(was_watching) {
+            let mut last = BTreeMap::new();
+            for (at, commit_ts, writes) in self.history.published.feeds.get(&feed.name).into_iter().flatten() {
+                for (key, value) in writes {
+                    if *commit_ts <= ts {
+                        last.insert(key, (value.as_ref(), at.line));
+                    } else if value.is_some() && value.as_ref() == of_baskets.get(key).copied() {
+                        last.entry(key).or_insert((None, at.line));
+                    }
+                }
+            }
+            for (key, (value, shown)) in last {
+                findings.judged.published += 1;
+                if rows.get(key) != value {
+                    let message = format!("{key:?} was {value:?} at {ts}, and was restored as {:?}", rows.get(key));
+                    wrong(findings, message, [shown, line]);
+                }
+            }
+        }
+    }
+
     /// A row is followed only by its own basket's, or by a deletion. A sale replaces all its rows at once, for good.
-    fn feed(&self, commits: &[(Moment, Writes)], findings: &mut Findings) {
+    fn feed(&self, commits: &[(Moment, Ts, Writes)], findings: &mut Findings) {
         let (mut shown, mut sales) = (FxHashMap::<&str, Option<&Row>>::default(), FxHashMap::default());
-        for (at, writes) in commits {
+        for (at, _, writes) in commits {
             for (key, value) in writes {
                 findings.judged.published += 1;
                 let next = self.of(key).iter().find(|row| Some(row.value) == value.as_deref());

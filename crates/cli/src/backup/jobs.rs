@@ -115,9 +115,7 @@ pub fn work(home: Arc<Home>, job: leasehold_proto::Job, mut entry: Option<Entry>
         let db = client(&home, matches!(job, Job::Load { .. })).await?;
         ensure!(cluster == db.map().cluster, Error::Unavailable("its address leads to another cluster".into()));
         match job.run(&db, &home).await {
-            Err(error) if error.is::<Refused>() && db.map().has(8) => {
-                Ok(Outcome::Refused(New(output::message(&error))))
-            }
+            Err(error) if error.is::<Refused>() => Ok(Outcome::Refused(New(output::message(&error)))),
             answer => Ok(Outcome::Done(answer?.into())),
         }
     };

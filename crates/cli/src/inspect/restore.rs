@@ -30,7 +30,7 @@ fn unfinished(survey: &Survey, until: Timestamp) -> Problem {
 }
 
 fn of_record(survey: &mut Survey) -> Option<Problem> {
-    if !(survey.map.has(8) && names(survey).any(|name| name == RESTORE_SNAPSHOT)) {
+    if !names(survey).any(|name| name == RESTORE_SNAPSHOT) {
         return None;
     }
     let Response::Restores(record) = survey.ask_leaders([(META, Request::Restores(New(None)))]).remove(&META)? else {

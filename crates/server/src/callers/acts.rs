@@ -73,6 +73,7 @@ fn of_request(request: &Request) -> Option<Act> {
             Lookup::Get(it) => get(it),
             Lookup::Scan(it) => scan(it),
             Lookup::Lock(it) => lock(it)?,
+            Lookup::Verify(_) => return None,
         },
         Request::SkipPast(_) | Request::Replay(_) | Request::Lost(_) | Request::Restores(New(Some(_))) => {
             Act::new("restore")

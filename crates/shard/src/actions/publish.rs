@@ -52,15 +52,20 @@ pub(super) fn judge<'a>(s: &Snapshot, prepare: &Prepare, hold: TxnId, fx: &mut E
     if start_ts < s.state.header.retention.oldest {
         return Err(Response::TooOld.into());
     }
+    let mut written = Vec::new();
     for (key, _) in rows {
         let held = table.held_by(txn, key).or_else(|| table.held_by(hold, key)).ok_or(Response::LockLost)?;
+        let row = lock::newest(s, key, Some(held))?;
         if held.lock.version > start_ts {
             // It has lost the lock, and a late copy has taken that again.
             return Err(Response::LockLost.into());
-        } else if lock::newest(s, key, Some(held))?.is_some_and(|row| row.bytes().is_some()) {
+        } else if row.as_ref().is_some_and(|row| row.bytes().is_some()) {
             return Err(Response::Unexpected { key: key.clone() }.into());
         } else if s.state.counters.get(key).is_some() {
             return Err(invalid(counter::published(key)));
+        } else if s.cx.map.has(9) {
+            let earlier = s.state.written_before_publishing(Some(held.holder), key);
+            written.push(earlier.or(row.map(|row| row.written())).unwrap_or(published::SOME_VERSION));
         }
     }
     absence::of_keys(s, rows.iter().map(|(key, _)| key), leasehold_machine::rows::NEWEST)?;
@@ -69,11 +74,8 @@ pub(super) fn judge<'a>(s: &Snapshot, prepare: &Prepare, hold: TxnId, fx: &mut E
         return Err(NO_MEMORY);
     }
     fx.read_at = start_ts;
-    Ok(Some(if hold == txn {
-        Change::Publish(New((start_ts, rows)))
-    } else {
-        Change::PublishLater(New((start_ts, rows)))
-    }))
+    let rows = New((start_ts, rows, format::Since(written)));
+    Ok(Some(if hold == txn { Change::Publish(rows) } else { Change::PublishLater(rows) }))
 }
 
 /// A resumer may ask for a share in a key that its hold has, and the published value is no number of the counter's.

@@ -5,10 +5,13 @@
 //! Each prewrites all its rows before it asks. So the later one finds the other's intent, or else its commit, and both fail the
 //! check. It is also a [read](super::read) at a new timestamp, so it misses no commit that another shard has decided, and
 //! whoever only holds a lock commits above it.
+//!
+//! A restore asks the same of single keys, which it has locked. For it, published rows that came and went are no change.
 
 use super::read::await_writers;
 use super::{Act, Effects, Outcome, Snapshot};
 use crate::mvcc::overlay::bounds;
+use crate::mvcc::versions::Row;
 use crate::table::Keys;
 use crate::table::counters::Share;
 use crate::waits::{Call, Until};
@@ -24,7 +27,8 @@ pub fn verify(s: &Snapshot, call: &Call, verify: &Verify, fx: &mut Effects) -> A
     fx.read_at = at;
     let mut resume = None;
     for (start, end) in verify.ranges.0.iter().filter(|(start, end)| end.as_ref().is_none_or(|end| start < end)) {
-        resume = if is_spent(s) { Some(start.clone()) } else { check(s, verify, (start, end.as_deref()), at, fx)? };
+        resume =
+            if is_spent(s) { Some(start.clone()) } else { check(s, call, verify, (start, end.as_deref()), at, fx)? };
         if resume.is_some() {
             break;
         }
@@ -39,6 +43,7 @@ fn is_spent(s: &Snapshot) -> bool {
 /// Returns where to go on, unless it has come to the end of the range.
 fn check(
     s: &Snapshot,
+    call: &Call,
     verify: &Verify,
     (start, end): (&Key, Option<&[u8]>),
     at: Timestamp,
@@ -47,7 +52,8 @@ fn check(
     let (table, mut resume) = (&s.state.table, None);
     let conflict = |key: &[u8]| Err(Outcome::Advice(Response::Conflict { key: Key::copy_from_slice(key) }));
     let locks = if end.is_some_and(|end| end.split_last() == Some((&0, start))) {
-        if s.state.lineage.owns(start) && s.rows.newest(start)?.is_some_and(|row| row.version > verify.start_ts) {
+        let changed_at = |row: Row| if call.restores { row.written() } else { row.version };
+        if s.state.lineage.owns(start) && s.rows.newest(start)?.map(changed_at) > Some(verify.start_ts) {
             return conflict(start);
         }
         Vec::from_iter(table.find(start).filter(|held| held.is_in_doubt()).map(|held| (&start[..], held.holder.txn.id)))

@@ -7,7 +7,7 @@
 
 use super::Leader;
 use crate::table::effect::{Change, Target, Values, Write};
-use crate::table::published::{Debt, PUBLISHED_TTL};
+use crate::table::published::Debt;
 use crate::waits::parked::Event;
 use leasehold_machine::contract::Context;
 use leasehold_proto::*;
@@ -67,10 +67,10 @@ impl Leader {
         debts.sort_unstable_by(|one, other| one.0.cmp(&other.0));
         debts.dedup_by(|one, other| one.0 == other.0);
         if !debts.is_empty() {
-            let writes = debts.iter().map(|(key, Debt { value, replaces })| Write {
+            let writes = debts.iter().map(|(key, Debt { value, replaces, .. })| Write {
                 row: Target::Free(key, *replaces),
                 value: value.as_deref(),
-                ttl: value.as_ref().map(|_| PUBLISHED_TTL),
+                ttl: value.as_ref().map(|_| limits::PUBLISHED_TTL),
             });
             let values = Values { writes: writes.collect(), ..Values::default() };
             let commit = Change::Finish { verdict: Verdict::Committed(at), store_verdict: true, values, keep: 0 };

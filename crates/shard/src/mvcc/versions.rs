@@ -2,7 +2,7 @@
 //!
 //! | Space | Key | Timestamp in the header | Rest of the value |
 //! |---|---|---|---|
-//! | `Rows` | the row's key | when it was committed | its ttl, if any, and the value; a deletion has none, and expires |
+//! | `Rows` | the row's key | when it was committed | its ttl, if any, and the value; a deletion expires, and has at most the time that its key was [written](Row::written) |
 //! | `Verdicts` | coordinator, number | the verdict's | the reason for a rollback |
 //! | `Verdicts` | 16 bytes of ones, a number | the highest commit's so far | a record of the [change log](super::change_log) |
 //! | `Verdicts` | 15 bytes of ones, 254, a time, a number | none until it is struck out | a record of the [expiry queue](super::expiry_queue) |
@@ -52,6 +52,12 @@ impl Row {
         Ttl::new(u32::from_be_bytes(self.stored[HEADER_BYTES..self.value_start()].try_into().ok()?))
     }
 
+    /// When an application last wrote or deleted its key. That is its version, unless it withdraws a published row.
+    pub fn written(&self) -> Timestamp {
+        let earlier = self.stored[HEADER_BYTES..].first_chunk().filter(|_| self.flags & EXPIRES != 0);
+        earlier.map_or(self.version, |&at| Timestamp(u64::from_be_bytes(at)))
+    }
+
     pub fn bytes(&self) -> Option<&[u8]> {
         (self.flags & EXPIRES == 0).then(|| &self.stored[self.value_start()..])
     }
@@ -88,6 +94,10 @@ impl Puts {
     pub fn row(&mut self, key: &[u8], replaced: Timestamp, value: Option<&[u8]>, ttl: Option<Ttl>, at: Timestamp) {
         let flags = if value.is_some() { 0 } else { EXPIRES } | if replaced == Timestamp::NONE { 0 } else { REPLACES };
         self.add_row(key, flags, value, ttl, at);
+    }
+
+    pub fn withdrawal(&mut self, key: &[u8], written: Timestamp, at: Timestamp) {
+        self.add(Space::Rows, key, EXPIRES | REPLACES, at, &written.0.to_be_bytes());
     }
 
     fn add_row(&mut self, key: &[u8], flags: u8, value: Option<&[u8]>, ttl: Option<Ttl>, at: Timestamp) {

@@ -203,10 +203,10 @@ pub enum Change<'a> {
     },
     /// The hold ends at this time, unless it is extended or detached again.
     Restart(New<8, LeaseTime>),
-    /// A first detach [publishes](published) these rows, whose keys it has read at this timestamp.
-    Publish(New<8, (Timestamp, published::Rows)>),
+    /// A first detach [publishes](published) these rows.
+    Publish(New<8, published::Publication>),
     /// A resumer's hold will, with the verdict that it has detached.
-    PublishLater(New<8, (Timestamp, published::Rows)>),
+    PublishLater(New<8, published::Publication>),
     /// After the last [`Change::Save`]: all that the hold publishes.
     SaveRows(New<8, published::Rows>),
 }

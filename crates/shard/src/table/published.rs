@@ -12,6 +12,8 @@
 //! one's verdict decides.
 //!
 //! A lock keeps the version that its row had before it was published, so the shard's commits conflict with no resumer.
+//!
+//! A deletion that takes a published row away is a *withdrawal*. It says when an application last [wrote](Written) the key.
 
 use super::effect::{Change, Write};
 use super::state::{State, committed};
@@ -19,18 +21,29 @@ use super::{Blob, TxnState};
 use imbl::OrdMap;
 use leasehold_proto::*;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeSet;
-
-/// A published version has this ttl, and is in no expiry queue. So it expires only once it has been restored from a backup.
-pub const PUBLISHED_TTL: Ttl = Ttl::new(1).unwrap();
+use std::collections::{BTreeMap, BTreeSet};
 
 /// Says that a row may have versions, and is below every start timestamp.
-const SOME_VERSION: Timestamp = Timestamp(1);
+pub const SOME_VERSION: Timestamp = Timestamp(1);
 
 /// What a published row takes in memory beside its key and value.
 pub const ROW_BYTES: usize = 2 * size_of::<Blob>();
 
 pub type Rows = Vec<(Blob, Blob)>;
+
+/// The [`written`](crate::mvcc::versions::Row::written) of the row that a key had before it was published. With `NONE`, as
+/// before format 9, its withdrawal is a plain deletion.
+pub type Written = format::Since<9, Timestamp>;
+
+/// The rows of one detach, whose keys it has read at this timestamp. Each has its [`Written`], or none has.
+pub type Publication = (Timestamp, Rows, format::Since<9, Vec<Timestamp>>);
+
+type Listed = (Blob, Option<Blob>, Written);
+
+fn listed((_, rows, written): &Publication) -> impl Iterator<Item = Listed> {
+    let written = written.0.iter().map(|&at| format::Since(at)).chain(std::iter::repeat(Written::default()));
+    rows.iter().zip(written).map(|((key, value), written)| (key.clone(), Some(value.clone()), written))
+}
 
 pub fn rows(rows: &[(Key, Value)]) -> Rows {
     rows.iter().map(|(key, value)| (key[..].into(), value[..].into())).collect()
@@ -42,7 +55,7 @@ pub fn memory(rows: &[(Blob, Blob)]) -> usize {
 
 /// One transaction's list on a shard, in order of keys. A value is a resumer's, and has yet to be shown.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Published(Box<[(Blob, Option<Blob>)]>);
+pub struct Published(Box<[Listed]>);
 
 impl Published {
     pub fn is_empty(&self) -> bool {
@@ -50,15 +63,15 @@ impl Published {
     }
 
     pub fn memory(&self) -> usize {
-        self.0.iter().map(|(key, value)| ROW_BYTES + key.len() + value.as_deref().map_or(0, <[u8]>::len)).sum()
+        self.0.iter().map(|(key, value, _)| ROW_BYTES + key.len() + value.as_deref().map_or(0, <[u8]>::len)).sum()
     }
 
     pub fn keys(&self) -> impl Iterator<Item = &Blob> {
-        self.0.iter().map(|(key, _)| key)
+        self.0.iter().map(|(key, ..)| key)
     }
 
-    fn get(&self, key: &[u8]) -> Option<&Option<Blob>> {
-        self.0.binary_search_by(|(other, _)| (**other).cmp(key)).ok().map(|at| &self.0[at].1)
+    fn get(&self, key: &[u8]) -> Option<&Listed> {
+        self.0.binary_search_by(|(other, ..)| (**other).cmp(key)).ok().map(|at| &self.0[at])
     }
 
     pub fn has(&self, key: &[u8]) -> bool {
@@ -66,11 +79,11 @@ impl Published {
     }
 
     pub fn shows(&self, key: &[u8]) -> bool {
-        matches!(self.get(key), Some(None))
+        matches!(self.get(key), Some((_, None, _)))
     }
 
     /// They replace what it has for their keys.
-    fn add(&mut self, rows: impl Iterator<Item = (Blob, Option<Blob>)>) {
+    fn add(&mut self, rows: impl Iterator<Item = Listed>) {
         let mut all = Vec::from_iter(rows.chain(std::mem::take(&mut self.0)));
         all.sort_by(|one, other| one.0.cmp(&other.0));
         all.dedup_by(|later, first| later.0 == first.0);
@@ -78,10 +91,9 @@ impl Published {
     }
 
     /// Returns those of the chosen keys that it was showing.
-    pub fn remove(&mut self, is_chosen: impl Fn(&[u8]) -> bool) -> Vec<Blob> {
+    pub fn remove(&mut self, is_chosen: impl Fn(&[u8]) -> bool) -> Vec<Listed> {
         let mut all = Vec::from(std::mem::take(&mut self.0));
-        let chosen = all.extract_if(.., |(key, _)| is_chosen(key));
-        let shown = chosen.filter_map(|(key, value)| value.is_none().then_some(key)).collect();
+        let shown = all.extract_if(.., |(key, ..)| is_chosen(key)).filter(|(_, value, _)| value.is_none()).collect();
         self.0 = all.into();
         shown
     }
@@ -93,6 +105,7 @@ pub struct Debt {
     pub value: Option<Blob>,
     /// `NONE` only if the row has no version.
     pub replaces: Timestamp,
+    pub written: Written,
 }
 
 /// A key has one debt at most, which ends with any commit that writes it.
@@ -111,6 +124,10 @@ impl Debts {
 
     pub fn has(&self, key: &[u8]) -> bool {
         self.holds.contains_key(key)
+    }
+
+    fn get(&self, key: &[u8]) -> Option<&Debt> {
+        self.holds.get_key_value(key).and_then(|(key, &hold)| self.by_hold.get(&(hold, key.clone())))
     }
 
     pub fn of(&self, hold: TxnId) -> impl Iterator<Item = (&Blob, &Debt)> {
@@ -158,13 +175,31 @@ impl State {
         self.published_with(holder).any(|list| list.shows(key)) || self.debts.has(key)
     }
 
+    /// `None` unless a hold publishes the key, or is owed its withdrawal.
+    pub fn written_before_publishing(&self, holder: Option<&TxnState>, key: &[u8]) -> Option<Timestamp> {
+        let listed = holder.and_then(|holder| self.published_with(holder).find_map(|list| list.get(key)));
+        let written = listed.map(|&(.., written)| written).or_else(|| Some(self.debts.get(key)?.written))?;
+        Some(written.0).filter(|&at| at != Timestamp::NONE)
+    }
+
+    /// Those of a commit's deletions that are withdrawals, before it is applied.
+    pub(super) fn withdrawals(&self, id: TxnId, change: &Change) -> BTreeMap<Blob, Timestamp> {
+        let Change::Finish { verdict: Verdict::Committed(at), ref values, keep, .. } = *change else {
+            return BTreeMap::new();
+        };
+        let holder = self.table.get(id);
+        if !id.is_of_expiry(at) && holder.is_none_or(|holder| self.published_with(holder).next().is_none()) {
+            return BTreeMap::new();
+        }
+        let deleted = committed(holder, &values.writes, keep).filter(|(_, _, value, _)| value.is_none());
+        deleted.filter_map(|(key, ..)| self.written_before_publishing(holder, key).map(|at| (key.into(), at))).collect()
+    }
+
     /// Before a change is applied, but for what a resumer leaves to its hold.
     pub(super) fn follow_publishers(&mut self, id: TxnId, change: &Change) {
         match *change {
-            Change::Publish(format::New((_, ref rows))) => self.show(id, rows),
-            Change::PublishLater(format::New((_, ref rows))) => self.table.edit(id, |edit| {
-                edit.txn.published.add(rows.iter().map(|(key, value)| (key.clone(), Some(value.clone()))))
-            }),
+            Change::Publish(ref rows) => self.show(id, &Vec::from_iter(listed(&rows.0))),
+            Change::PublishLater(ref rows) => self.table.edit(id, |edit| edit.txn.published.add(listed(&rows.0))),
             Change::Release { ref numbers, .. } => {
                 let Some(holder) = self.table.get(id).filter(|holder| !holder.published.is_empty()) else { return };
                 let locks = numbers.iter().filter_map(|&number| holder.locks.get(number as usize));
@@ -211,44 +246,43 @@ impl State {
 
     fn pass_on(&mut self, hold: TxnId, resumer: TxnId, keys: &BTreeSet<Blob>) {
         let shown = self.unlist(hold, |key| keys.contains(key));
-        self.table.edit(resumer, |edit| edit.txn.published.add(shown.into_iter().map(|key| (key, None))));
+        self.table.edit(resumer, |edit| edit.txn.published.add(shown.into_iter()));
     }
 
     /// The hold has lost and inherited its locks already.
     fn change_basket(&mut self, resumer: TxnId, hold: TxnId) {
         let Some(from) = self.table.get(resumer) else { return };
         let unlocked = BTreeSet::from_iter(from.locks.unlocked().map(Blob::from));
-        let rows = from.published.0.iter().filter_map(|(key, value)| Some((key.clone(), value.clone()?)));
-        let rows = Vec::from_iter(rows);
+        let rows = Vec::from_iter(from.published.0.iter().filter(|(_, value, _)| value.is_some()).cloned());
         self.withdraw(hold, |key| unlocked.contains(key));
         self.show(hold, &rows);
     }
 
-    /// The rows are in order of keys.
-    fn show(&mut self, hold: TxnId, rows: &[(Blob, Blob)]) {
+    /// The rows are in order of keys, and have values.
+    fn show(&mut self, hold: TxnId, rows: &[Listed]) {
         let Some(holder) = self.table.get(hold).filter(|_| !rows.is_empty()) else { return };
-        let row = |key: &Blob| rows.binary_search_by(|(other, _)| other.cmp(key)).ok().map(|at| &rows[at]);
+        let row = |key: &Blob| rows.binary_search_by(|(other, ..)| other.cmp(key)).ok().map(|at| &rows[at]);
         let locks = holder.locks.from(0).filter(|(_, lock)| holder.holds(lock));
         let held = Vec::from_iter(locks.filter_map(|(number, lock)| Some((number, lock.version, row(&lock.key)?))));
         self.table.edit(hold, |edit| {
-            edit.txn.published.add(held.iter().map(|(.., (key, _))| (key.clone(), None)));
+            edit.txn.published.add(held.iter().map(|(.., (key, _, written))| (key.clone(), None, *written)));
             for &(number, version, _) in &held {
                 edit.update(number as u32, |lock| lock.version = version.max(SOME_VERSION));
             }
         });
-        for (_, replaces, (key, value)) in held {
-            self.owe(hold, key.clone(), Debt { value: Some(value.clone()), replaces });
+        for (_, replaces, (key, value, written)) in held {
+            self.owe(hold, key.clone(), Debt { value: value.clone(), replaces, written: *written });
         }
     }
 
     /// Even a value that was never written is deleted, so that a late copy of its request finds the row changed.
     fn withdraw(&mut self, hold: TxnId, is_chosen: impl Fn(&[u8]) -> bool) {
-        for key in self.unlist(hold, is_chosen) {
-            self.owe(hold, key, Debt { value: None, replaces: SOME_VERSION });
+        for (key, _, written) in self.unlist(hold, is_chosen) {
+            self.owe(hold, key, Debt { value: None, replaces: SOME_VERSION, written });
         }
     }
 
-    fn unlist(&mut self, id: TxnId, is_chosen: impl Fn(&[u8]) -> bool) -> Vec<Blob> {
+    fn unlist(&mut self, id: TxnId, is_chosen: impl Fn(&[u8]) -> bool) -> Vec<Listed> {
         let mut shown = Vec::new();
         self.table.edit(id, |edit| shown = edit.txn.published.remove(is_chosen));
         shown

@@ -351,6 +351,7 @@ impl State {
             }
             self.bequeath(id, hold, prepared, has_detached);
         }
+        let withdrawals = self.withdrawals(id, change);
         self.follow_publishers(id, change);
         let (high, table, counters) = (&mut self.header.high, &mut self.table, &mut self.counters);
         match *change {
@@ -435,8 +436,10 @@ impl State {
                     }
                     if let Some(at) = commit_ts {
                         let queued = puts.expiring.len();
-                        committed(holder, writes, keep)
-                            .for_each(|(key, old, value, ttl)| puts.row(key, old, value, ttl, at));
+                        committed(holder, writes, keep).for_each(|(key, old, value, ttl)| match withdrawals.get(key) {
+                            Some(&written) => puts.withdrawal(key, written, at),
+                            None => puts.row(key, old, value, ttl, at),
+                        });
                         if id.is_of_expiry(at) {
                             // A published row goes with its lock.
                             puts.expiring.truncate(queued);
@@ -483,7 +486,7 @@ impl State {
             Change::SaveRows(New(ref rows)) => self.edit_record(id, 0, None, |record| {
                 record.detached.iter_mut().for_each(|detached| detached.published.0.clone_from(rows));
             }),
-            Change::Publish(New((start_ts, _))) | Change::PublishLater(New((start_ts, _))) => {
+            Change::Publish(New((start_ts, ..))) | Change::PublishLater(New((start_ts, ..))) => {
                 *high = start_ts.max(*high)
             }
             Change::Detach { secret, start_ts, deadline } => {

@@ -20,6 +20,7 @@ mod service;
 mod snapshots;
 mod strays;
 mod versions;
+mod withdrawals;
 
 pub use freed::{ELECTION, HANDOFF, TRANSFER, last_look, travel};
 pub use strays::GIVEN_BACK;
@@ -115,6 +116,7 @@ pub fn judge(history: &History, timeline: &Timeline, findings: &mut Findings) {
     leases::check(history, &strict.overlooking(Trouble::Congested).overlooking(Trouble::Stalled), findings);
     holds::check(history, strict, findings);
     published::check(history, &versions, strict, findings);
+    withdrawals::check(history, &versions, findings);
     attempts::check(history, findings);
     deadlocks::check(history, timeline, findings);
     service::check(history, timeline, findings);

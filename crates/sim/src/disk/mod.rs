@@ -31,7 +31,7 @@ pub struct Medium {
     pub tmpfs: Tmpfs,
     /// The entries that have been written, until the simulator takes them.
     pub written: Vec<(GroupId, Entry)>,
-    /// Those that have become durable, and the verdicts that have been applied, likewise.
+    /// Those that have become durable, and the verdicts and deletions that have been applied, likewise.
     pub synced: Vec<(GroupId, Entry)>,
     pub applied: Vec<Put>,
     /// The stores that have been deleted, likewise.

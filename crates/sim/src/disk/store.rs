@@ -257,7 +257,8 @@ impl Rows for MemoryStore {
 impl Store for MemoryStore {
     fn write_batch(&mut self, index: u64, batch: &WriteBatch) {
         let puts = Vec::from_iter(batch.iter().map(Put::from));
-        self.disk.medium().applied.extend(puts.iter().filter(|put| put.space == Space::Verdicts).cloned());
+        let is_witnessed = |put: &&Put| put.space == Space::Verdicts || expired(&put.value, NEWEST);
+        self.disk.medium().applied.extend(puts.iter().filter(is_witnessed).cloned());
         self.disk.medium().work.rows += puts.len() as u64;
         self.with(|files, _| files.note_written(&puts));
         self.queue(index, Job::Write(puts), 1);

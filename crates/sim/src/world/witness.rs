@@ -6,7 +6,7 @@ use crate::history::{Inspection, Writes};
 use crate::time::{MS, Micros, NEVER};
 use leasehold_machine::contract::Machine;
 use leasehold_machine::range_set::RangeSet;
-use leasehold_machine::rows::{EXPIRES, HAS_TTL, HEADER_BYTES};
+use leasehold_machine::rows::{EXPIRES, HAS_TTL, HEADER_BYTES, Space};
 use leasehold_machine::write_batch::WriteBatch;
 use leasehold_proto::*;
 use leasehold_shard::{Shard, verdict_in};
@@ -151,6 +151,10 @@ impl World {
         }
         if self.is_in_a_given_up_history(node) {
             return;
+        }
+        for put in applied.iter().filter(|put| put.space == Space::Rows) {
+            let written = put.value[HEADER_BYTES..].try_into().ok().map(u64::from_be_bytes).map(Timestamp);
+            self.history.deletions.insert((put.key.clone(), put.space.version(&put.value)), written);
         }
         for (txn, verdict) in applied.iter().filter_map(verdict_in) {
             self.witness_verdict(node, txn, verdict);

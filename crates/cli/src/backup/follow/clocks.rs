@@ -43,7 +43,7 @@ impl Dates {
             let first_unasked = batch.iter().map(|committed| committed.commit_ts).find(|&at| at > asked);
             first_unasked.is_some_and(|at| !self.is_recent(at))
         });
-        if !is_in_doubt || !self.db.map().has(8) {
+        if !is_in_doubt {
             return Ok((batch, Vec::new()));
         }
         let ask = || async {

@@ -1,7 +1,7 @@
 //! `restore --shard` without `--overwrite`.
 //!
 //! Invariant: a row is written only under a lock that found it absent, and unchanged since the first run began. So it
-//! undoes no write and no deletion, however late it lands.
+//! undoes no write and no deletion, however late it lands. A published row is absent, and neither it nor its end is a change.
 
 use super::live::commit;
 use super::merge;
@@ -11,6 +11,7 @@ use crate::backup::patience::{Outage, PATIENCE};
 use crate::output;
 use anyhow::{Result, bail};
 use leasehold::{Called, Client, Error, Expect, Key, Loader, Transaction};
+use leasehold_proto::limits::PUBLISHED_TTL;
 use leasehold_proto::{MAX_RANGES, Order, PackedRow, Ranges, Request, Response, Timestamp, TxnId, Verify};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -55,6 +56,10 @@ struct Batches<'a> {
 
 impl Batches<'_> {
     async fn add(&mut self, row: PackedRow<'_>) -> Result<()> {
+        // It would be gone in a second, and must not wait for the hold that may still publish it.
+        if row.ttl == Some(PUBLISHED_TTL) {
+            return Ok(());
+        }
         row.append_to(&mut self.rows);
         self.count += 1;
         if self.paced_bytes() >= BATCH_BYTES { self.send(BATCHES_AT_ONCE - 1).await } else { Ok(()) }
@@ -85,15 +90,8 @@ impl Batches<'_> {
 /// Returns how many had been deleted.
 async fn write(db: &Client, since: Timestamp, rows: &[PackedRow<'_>]) -> Result<usize> {
     let (mut deleted, left) = Outage::Fail.repeat(|| write_free(db, since, rows)).await?;
-    if left.is_empty() {
-        return Ok(deleted);
-    }
-    let keys = Vec::from_iter(left.iter().map(|row| row.key.to_vec()));
-    let found = Outage::Fail.repeat(|| async { Ok(db.snapshot().await?.batch_get(keys.clone()).await?) }).await?;
-    for (row, found) in left.into_iter().zip(found) {
-        if found.is_none() {
-            deleted += Outage::Fail.repeat(|| write_held(db, since, row)).await?;
-        }
+    for row in left {
+        deleted += Outage::Fail.repeat(|| write_held(db, since, row)).await?;
     }
     Ok(deleted)
 }
@@ -109,8 +107,11 @@ async fn write_free<'a>(db: &Client, since: Timestamp, rows: &[PackedRow<'a>]) -
 
 async fn write_held(db: &Client, since: Timestamp, row: PackedRow<'_>) -> Result<usize> {
     let mut txn = db.begin().await?;
-    let absent = txn.lock([row.key]).wait(PATIENCE).await?[0].is_none().then_some(row);
-    write_locked(db, since, txn, absent.as_slice()).await
+    match txn.lock_if([(row.key, Expect::Absent)]).wait(PATIENCE).await {
+        Ok(_) => write_locked(db, since, txn, &[row]).await,
+        Err(Error::Unexpected { .. }) => Ok(0),
+        Err(error) => Err(error.into()),
+    }
 }
 
 async fn write_locked(db: &Client, since: Timestamp, mut txn: Transaction, absent: &[PackedRow<'_>]) -> Result<usize> {
@@ -120,7 +121,7 @@ async fn write_locked(db: &Client, since: Timestamp, mut txn: Transaction, absen
     commit(txn).await.map(|()| deleted.len())
 }
 
-/// Those of the keys that have had a commit since `start_ts`. `txn` has locked them all.
+/// Those of the keys that an application has written or deleted since `start_ts`. `txn` has locked them all.
 async fn changed(
     db: &Client,
     start_ts: Timestamp,
@@ -132,7 +133,7 @@ async fn changed(
         let asked = Vec::from_iter(keys.iter().filter(|key| db.portion_of(key) == portion).take(MAX_RANGES).cloned());
         let ranges = Ranges(asked.iter().map(|key| (key.clone(), Some(after(key)))).collect());
         let verify = Request::Verify(Box::new(Verify { txn, start_ts, at: Timestamp::NONE, ranges }));
-        let Called::Answered(answer) = db.call_portion(portion, verify).await? else { continue };
+        let Called::Answered(answer) = db.call_portion(portion, verify.for_a_restore()).await? else { continue };
         let rest = match *answer {
             Response::Verified { resume, .. } => resume,
             Response::Conflict { key } => {

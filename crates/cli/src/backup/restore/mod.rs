@@ -229,7 +229,7 @@ impl Args {
         let is_own = source.plan().is_some_and(|(_, plan)| plan.base.cluster == db.map().cluster);
         let skip = Outage::Fail.repeat(|| skip_past(db, source.followed_to(), is_own, scope)).await;
         skip.context("cannot move the cluster's timestamps past the backup's")?;
-        if !is_own && db.map().has(8) {
+        if !is_own {
             output::note(crate::timestamps::AFTER_A_RESTORE);
         }
 
@@ -279,10 +279,7 @@ impl Args {
                 "shard {shard} has only some rows of a restore that cannot go on. Restore into a new cluster, or first run \
                  `leasehold reopen --shard {shard}`"
             ),
-            (.., Some(refill)) => {
-                expect_finalized(live)?;
-                return refill.has_ended(live).await;
-            }
+            (.., Some(refill)) => return refill.has_ended(live).await,
             _ if self.overwrite || self.prefix.is_some() => {}
             (Target::Serving(None), ..) => bail!(empty::HAS_ROWS),
             (Target::Serving(Some(moment)), ..) => {
@@ -398,7 +395,7 @@ impl Args {
 
 /// Neither a timestamp nor a consumer's name from another cluster may pass for one of this cluster's.
 async fn skip_past(db: &Client, last: Timestamp, is_own: bool, scope: Scope<'_>) -> Result<()> {
-    let request = if !is_own && db.map().has(8) {
+    let request = if !is_own {
         // After its first restore, a cluster has taken no unknown name for a new one.
         let is_first = db.map().restored.0.at == Timestamp::NONE;
         let is_whole =

@@ -4,6 +4,7 @@ use crate::backup::patience::Outage;
 use anyhow::Result;
 use leasehold::{Called, Client, Error, Key, Portion};
 use leasehold_backup::restore::shard::Missing;
+use leasehold_proto::limits::PUBLISHED_TTL;
 use leasehold_proto::{ClusterMap, Order, Request, Response, Scan};
 use std::collections::HashSet;
 use xxhash_rust::xxh3::xxh3_128;
@@ -13,6 +14,7 @@ pub struct Wanted {
     portion: Option<Portion>,
     missing: Option<Missing>,
     /// The hashes of the keys that it had at the start. None is written, even if an application deletes it meanwhile.
+    /// A row that may be a published one is not among them, and is judged under its lock.
     kept: HashSet<u128>,
 }
 
@@ -30,7 +32,10 @@ impl Wanted {
                             Ok((Vec::new(), heirs.into_iter().map(|it| (it, scan.start.clone())).collect()))
                         }
                         Called::Answered(response) => match *response {
-                            Response::Rows { rows, resume, .. } => {
+                            Response::Rows { mut rows, ttls, resume, .. } => {
+                                for &(row, _) in ttls.iter().rev().filter(|&&(_, ttl)| ttl == PUBLISHED_TTL) {
+                                    rows.swap_remove(row as usize);
+                                }
                                 Ok((rows, Vec::from_iter(resume.map(|it| (portion, it)))))
                             }
                             refusal => Err(Error::from(refusal).into()),
