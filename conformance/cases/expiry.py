@@ -30,7 +30,9 @@ def a_row_is_deleted_after_its_ttl_unless_it_is_written_again(w: World) -> None:
 def a_bad_ttl_leaves_the_transaction_as_it_was(w: World) -> None:
     with w.db.transaction() as txn:
         txn.put(w.key, "ann", ttl_ms=3650 * 86_400_000)
+        # With `error_values` a rejected write fails the commit, as another case checks.
+        writer = w.db.transaction() if "error_values" in w.driver.features else txn
         for ttl_ms in 0, -1, 3650 * 86_400_000 + 1:
             with fails("invalid", saying="ttl"):
-                txn.put(w.key, "bob", ttl_ms=ttl_ms)
+                writer.put(w.key, "bob", ttl_ms=ttl_ms)
     assert w.db.get(w.key) == "ann"

@@ -287,3 +287,26 @@ def a_resumers_rollback_says_that_its_unanswered_call_took_effect(w: World, call
     if call == "detach":
         w.db.resume(txn.next_handle()).leave()
     assert w.db.get(w.key) == "ann"
+
+
+@case(call=["detach", "publish", "extend"], late_ms=[3500, 6500])
+def a_late_answer_vouches_for_no_hold_that_has_run_out(w: World, call: str, late_ms: int) -> None:
+    """The ttl is 6 s. An answer that has used up half of it is followed by another call."""
+    app = w.client(way := w.proxy(), lease_ms=LONG_MS, timeout_ms=LONG_MS)
+    txn, rows = app.transaction(), {w.key: "held"} if call == "publish" else None
+    txn.lock([w.key])
+    handle = w.db.run(lambda other: other.lock([w.key + "other"]) and other.detach(6000)) if call == "extend" else ""
+    way.cut("replies")
+    answer = later(app.extend, handle, 6000) if handle else later(txn.detach, 6000, rows)
+    time.sleep(late_ms / 1000)
+    if late_ms > 6000:
+        w.db.transaction().lock([w.key + "other" if handle else w.key])
+    healed_at = time.monotonic()
+    way.heal()
+    if late_ms > 6000:
+        with fails("expired"):
+            answer.result()
+    # Only a busy machine lets it run out meanwhile.
+    elif result := tries(answer.result, "expired"):
+        left_ms = w.db.extend(handle or str(result), 1)
+        assert left_ms > 5500 - 1000 * (time.monotonic() - healed_at), "its ttl has not been started again"

@@ -91,7 +91,18 @@ def a_holder_that_pauses_for_less_than_its_lease_keeps_its_lock(w: World) -> Non
 
 @case()
 def a_killed_holder_loses_its_lock(w: World) -> None:
-    holder(w, lease_ms=LONG_MS).driver.process.kill()
+    holder(w).driver.process.kill()
+    take_over(w)
+
+
+@case()
+def a_killed_holder_keeps_its_lock_for_its_lease_unless_it_is_settled(w: World) -> None:
+    """Its gateway cannot tell that from a reset which the holder knows nothing of."""
+    token = (txn := holder(w, lease_ms=LONG_MS)).token()
+    txn.driver.process.kill()
+    with fails("lock_timeout"):
+        w.db.transaction().lock([w.key], wait_ms=1500)
+    assert w.db.settle(token) == "rolled_back"
     take_over(w)
 
 

@@ -3,7 +3,7 @@
 import time
 
 from harness.proxy import Proxy
-from harness.remote import ABSENT, Transaction, declined, fails
+from harness.remote import ABSENT, Transaction, declined, fails, tries
 from harness.servers import eventually
 from harness.world import LONG_MS, World, case, later
 
@@ -159,3 +159,15 @@ def a_resumer_whose_answer_is_lost_gets_its_handle_and_has_published(w: World) -
         way.close()
         assert detaching.result() == txn.next_handle()
     buy(w)
+
+
+@case(resumed=[False, True])
+def a_gateway_that_would_drop_the_rows_does_not_detach(w: World, resumed: bool) -> None:
+    """One of 0.4 knows neither `Detach.publish` nor `Write.scan`, so here they get numbers that nobody knows."""
+    ttl, mark = b"\x08\xf1\xf7\x27", b"\x06\x08\xff\xff\xff\xff\x0f"
+    (way := w.proxy()).rewrites = {ttl + b"\x12": ttl + b"\x7a", b"\x2a" + mark: b"\x7a" + mark}
+    app, handle = w.client(way), w.db.hold("hold/" + w.key)
+    with fails("incompatible", saying="too old"), app.resume(handle) if resumed else app.transaction() as txn:
+        txn.detach(654_321, {w.key: "held"})
+    assert w.db.transaction().lock([w.key]) == [None]
+    eventually(lambda: tries(lambda: w.db.resume(handle), "already_resumed"))

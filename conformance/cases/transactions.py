@@ -94,11 +94,13 @@ def bad_arguments_are_named_and_leave_the_transaction_as_it_was(w: World) -> Non
     with w.db.transaction() as txn:
         txn.lock([w.key])
         txn.put(w.key, "ann")
+        # With `error_values` a rejected write fails the commit, as another case checks.
+        writer = w.db.transaction() if "error_values" in w.driver.features else txn
         mistakes: list[tuple[Callable[[], object], str]] = [
-            (lambda: txn.put("", "x"), "empty"),
-            (lambda: txn.delete("k" * 4097), "limit is 4096"),
-            (lambda: txn.put(w.key, "x" * (2**20 + 1)), "limit is 1048576"),
-            (lambda: txn.add(w.key, 2**63), "64.bit"),
+            (lambda: writer.put("", "x"), "empty"),
+            (lambda: writer.delete("k" * 4097), "limit is 4096"),
+            (lambda: writer.put(w.key, "x" * (2**20 + 1)), "limit is 1048576"),
+            (lambda: writer.add(w.key, 2**63), "64.bit"),
             (lambda: txn.take(w.key, -1), "negative"),
             (lambda: txn.lock([w.key], wait_ms=-1), ""),
             (lambda: txn.lock_first([[w.key], []]), "group 1 has 0 keys"),
@@ -296,3 +298,15 @@ def a_closed_client_has_freed_its_locks_and_refuses_more(w: World) -> None:
         with fails("invalid", saying="closed"):
             call()
     assert w.db.get(w.key) is None
+
+
+@case(ending=["leave", "commit", "detach"])
+def a_rejected_write_that_may_have_gone_unnoticed_fails_the_commit(w: World, ending: str) -> None:
+    w.needs("error_values")
+    txn = w.db.transaction()
+    with fails("invalid"):
+        txn.put(w.key + "order", "x" * (2**20 + 1))
+    txn.put(w.key + "seat", "sold")
+    with fails("invalid", saying="rejected"):
+        getattr(txn, ending)()
+    assert w.db.get(w.key + "seat") is None

@@ -2,6 +2,7 @@
 
 import contextlib
 import socket
+import struct
 import threading
 import time
 import weakref
@@ -35,6 +36,8 @@ class Proxy:
         """Also those that are being held."""
         self.deafens_at: bytes | None = None
         """The replies are cut once a request has these bytes."""
+        self.rewrites: dict[bytes, bytes] = {}
+        """For requests. Each must be as long as what it replaces."""
         self.accepted = 0
         self.ended = 0
         """How many connections their clients have closed."""
@@ -79,6 +82,16 @@ class Proxy:
                 one.shutdown(socket.SHUT_RDWR)
         self.heal()
 
+    def forget(self) -> None:
+        """As a NAT does: resets the target's side of the connections that exist. Their clients hear nothing."""
+        self.stick()
+        for far in self._sockets[1::2]:
+            with contextlib.suppress(OSError):
+                far.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+                # A socket stays open while a thread reads it.
+                far.shutdown(socket.SHUT_RD)
+                far.close()
+
     def close(self) -> None:
         self.refuses = True
         for one in self._listener, *self._sockets:
@@ -122,6 +135,8 @@ class Proxy:
                 self.bytes_read[direction] += len(data)
                 if self.deafens_at and self.deafens_at in data:
                     self.cut("replies")
+                for old, new in self.rewrites.items() if direction == "requests" else ():
+                    data = data.replace(old, new)
                 passing.wait()
                 unstuck.wait()
                 while self._trickles and direction == "replies" and data:

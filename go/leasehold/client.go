@@ -50,7 +50,7 @@ const (
 // FoundHold is an open hold, and what it publishes under a key.
 type FoundHold struct {
 	Value []byte
-	// Left is zero if only a resumer keeps it.
+	// Left is zero if only a resumer keeps it, or it may have run out while the answer was on its way.
 	Left time.Duration
 	// Handle works for as long as the one that the detach gave, but is spelled differently.
 	Handle string
@@ -148,8 +148,7 @@ func (c *Client) Extend(ctx context.Context, handle string, ttl time.Duration) (
 	if err = cmp.Or(err, checkText("a handle", handle)); err != nil {
 		return 0, err
 	}
-	answer, err := ask(ctx, c.calls, &pb.ExtendHoldRequest{Handle: handle, TtlMs: ms}, (*connection).ExtendHold, errorIn)
-	return duration(answer.GetLeftMs()), err
+	return extend(ctx, c.calls, handle, ms)
 }
 
 // FindHold returns the open hold that publishes a key, or nil.
@@ -158,11 +157,12 @@ func (c *Client) FindHold(ctx context.Context, key string) (*FoundHold, error) {
 	if err != nil {
 		return nil, err
 	}
+	began := time.Now()
 	found, err := ask(ctx, c.calls, &pb.FindHoldRequest{Key: own}, (*connection).FindHold, errorIn)
 	if found.GetValue() == nil {
 		return nil, err
 	}
-	return &FoundHold{found.Value, duration(found.LeftMs), found.Handle}, nil
+	return &FoundHold{found.Value, max(until(began.Add(duration(found.LeftMs))), 0), found.Handle}, nil
 }
 
 // Available is what a new transaction could take from a counter now: its value, less all that is reserved.
@@ -288,7 +288,7 @@ func (c *Client) perform(txn *Txn, work Work) (err error) {
 		return err
 	}
 	defer c.dismiss(txn)
-	defer context.AfterFunc(txn.block, func() { txn.interrupt(txn.block.Err()) })()
+	defer context.AfterFunc(txn.block, func() { txn.interrupt(txn.block) })()
 	// Also after a panic, or runtime.Goexit.
 	defer func() {
 		txn.mu.Lock()

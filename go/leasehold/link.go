@@ -33,19 +33,32 @@ type link struct {
 	mu                    sync.Mutex
 	stream                *stream
 	wasAnswered, isClosed bool
+	// The contexts of WhileHeld, and what decides their end and its cause.
+	listeners                          map[context.Context]context.CancelCauseFunc
+	isGivenUp, isResumer, isCommitting bool
 }
 
 // exchange fails only if the stream has, which ends the transaction.
 func (l *link) exchange(ctx context.Context, messages []*pb.Request, patience time.Duration) (answer *pb.Response, err error) {
-	if open := l.current(); open != nil {
+	l.mu.Lock()
+	open := l.stream
+	l.isCommitting = l.isCommitting || isCommit(messages[len(messages)-1])
+	l.mu.Unlock()
+	if open != nil {
 		answer, _, err = l.send(open, messages, patience, patience)
 	} else {
 		answer, err = l.begin(ctx, messages)
 	}
 	l.mu.Lock()
-	l.wasAnswered = l.wasAnswered || err == nil
+	l.wasAnswered, l.isResumer = l.wasAnswered || err == nil, l.isResumer || answer.GetResumed() != nil
 	l.mu.Unlock()
+	l.review()
 	return answer, err
+}
+
+func isCommit(message *pb.Request) bool {
+	_, ok := message.Call.(*pb.Request_Commit)
+	return ok
 }
 
 // begin makes the first call. Until that is answered the application has seen nothing, so another gateway can start
@@ -58,12 +71,14 @@ func (l *link) begin(ctx context.Context, messages []*pb.Request) (*pb.Response,
 			return nil, err
 		}
 		wasUsed, began, share := at.wasHeard.Load(), time.Now(), time.Duration(min(max(others, 0), 1)+1)
-		open := openStream(l.pool, at)
+		open := openStream(l.pool, at, func() { l.review() })
 		l.mu.Lock()
-		if l.stream = open; l.isClosed {
+		isClosed := l.isClosed
+		l.stream = open
+		l.mu.Unlock()
+		if isClosed {
 			open.end(nil, errCancelled)
 		}
-		l.mu.Unlock()
 		answer, isSilent, err := l.send(open, l.withOptions(messages), left/share, l.pool.timeout/share)
 		if !errors.Is(err, ErrUnavailable) || !IsTransient(err) {
 			return answer, err
@@ -124,21 +139,14 @@ func (l *link) current() *stream {
 	return l.stream
 }
 
-// leaseLeft is unbounded until the transaction may have a lock.
-func (l *link) leaseLeft() time.Duration {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if !l.wasAnswered {
-		return maxLease
-	}
-	return l.stream.leaseLeft()
-}
-
 // close breaks the stream, for good.
 func (l *link) close() {
 	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.isClosed = true; l.stream != nil {
-		l.stream.end(nil, errCancelled)
+	open := l.stream
+	l.isClosed = true
+	l.mu.Unlock()
+	l.giveUp()
+	if open != nil {
+		open.end(nil, errCancelled)
 	}
 }

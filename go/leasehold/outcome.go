@@ -11,6 +11,9 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"runtime"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -51,70 +54,12 @@ func (t *Txn) Commit(ctx context.Context) (Timestamp, error) {
 	return t.commit(ctx)
 }
 
-// Detach keeps the locks and the writes for ttl, with no process to renew them, and returns the handle to resume.
-// It first locks the rows that are written, and fails as a commit would. What it accepts can commit.
-//
-// Everybody sees the rows to publish for as long as the hold has their keys, which must have no committed row.
-// Others can find such a hold, so its first detach is not rolled back if it gets no answer, but fails as [ErrUnknown].
-func (t *Txn) Detach(ctx context.Context, ttl time.Duration, publish ...Row) (handle string, _ error) {
-	ms, badTTL := millis("a ttl", ttl, 0)
-	rows, err := publishedOf(publish)
-	if err = cmp.Or(badTTL, err); err != nil {
-		return "", err
-	}
-	request := &pb.Request{Call: &pb.Request_Detach{Detach: &pb.Detach{TtlMs: ms, Publish: rows}}}
-	err = t.alone(func() (err error) {
-		if err = cmp.Or(t.getToken(ctx), t.checkWanted(ctx)); err != nil {
-			return err
-		}
-		if len(rows) > 0 && t.resumed == nil {
-			handle, err = t.publish(ctx, request)
-			return err
-		}
-		answer, err := t.exchange(ctx, request)
-		if err != nil || Kind(refusalOf(answer).GetKind()) == ErrUnavailable {
-			if late, _ := t.finish(ctx, &pb.FinishRequest{Call: &pb.FinishRequest_Detach{}}); late.GetHandle() != "" {
-				answer, err = late, nil
-			}
-		}
-		if err = cmp.Or(err, t.check(answer)); err != nil {
-			return err
-		}
-		// A rollback that crossed the answer ends a first hold.
-		if t.state != open && t.resumed == nil {
-			return t.checkOpen()
-		}
-		t.close(detached, nil)
-		handle = answer.GetHandle()
-		return nil
-	})
-	return handle, err
-}
-
-func (t *Txn) publish(ctx context.Context, detach *pb.Request) (string, error) {
-	t.state = mayBeFound
-	answer, err := t.exchange(ctx, detach)
-	switch kind := Kind(answer.GetError().GetKind()); {
-	case err != nil || kind == ErrUnknown:
-		t.doubt = " (" + cmp.Or(t.failure, err, errorOf(answer.GetError())).Error() + ")"
-		t.close(mayBeFound, nil)
-		return "", t.checkOpen()
-	case answer.GetHandle() != "" || kind == ErrCommitted:
-		t.close(detached, nil)
-	default:
-		if t.state = open; t.isGivenUp {
-			t.giveBack()
-		}
-	}
-	return answer.GetHandle(), t.check(answer)
-}
-
-// Rollback frees the locks. It does not undo a commit.
+// Rollback frees the locks. It does not undo a commit. Unless the work's own goroutine calls it or GiveBack, its block fails.
 // It also ends a hold that it has resumed. Only that can fail, and then the hold has committed or still may.
 func (t *Txn) Rollback(ctx context.Context) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.isGivenUp = true; t.resumed == nil {
+	if t.giveUp(); t.resumed == nil {
 		t.giveBack()
 		return nil
 	}
@@ -139,13 +84,29 @@ func (t *Txn) Rollback(ctx context.Context) error {
 func (t *Txn) GiveBack() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.isGivenUp = true
+	t.giveUp()
 	t.giveBack()
 }
 
-// complete ends well only if the transaction has committed or detached, or the application has given it up.
+// giveUp notes who has asked for that.
+func (t *Txn) giveUp() { t.givenUpBy = append(t.givenUpBy, goroutine()) }
+
+// goroutine names the caller's. Only a traceback does that, which is too slow to take for every transaction.
+func goroutine() string {
+	var traceback [32]byte
+	return strings.Fields(string(traceback[:runtime.Stack(traceback[:], false)]))[1]
+}
+
+// complete ends well only if the transaction has committed or detached, or the work itself has given it up.
 func (t *Txn) complete() (err error) {
-	if t.state.isUnknown() || (t.state != detached && !t.isGivenUp) {
+	isGivenUp := len(t.givenUpBy) > 0 && t.state == rolledBack
+	switch {
+	case t.state == detached, isGivenUp && slices.Contains(t.givenUpBy, goroutine()):
+	case isGivenUp && t.resumed != nil:
+		err = transient(ErrUnavailable, "another goroutine has given the hold up, but it may still be there: resume it again")
+	case isGivenUp:
+		err = lasting(ErrRolledBack, "another goroutine has rolled the transaction back")
+	default:
 		_, err = t.commit(t.block)
 	}
 	return err
@@ -187,7 +148,7 @@ func (t *Txn) awaitCommit() {
 
 func (t *Txn) sendCommit(ctx context.Context) {
 	commit := &pb.Request{Call: &pb.Request_Commit{}}
-	err, isEmpty := cmp.Or(t.checkReady(), ctx.Err()), !t.hasWritten && t.token == ""
+	err, isEmpty := cmp.Or(t.checkReady(), t.link.errOf(ctx), t.rejected), !t.hasWritten && t.token == ""
 	if err == nil {
 		t.isBusy = true
 		if !isEmpty {
@@ -196,7 +157,7 @@ func (t *Txn) sendCommit(ctx context.Context) {
 			// That only checks its reads, so a lost answer leaves nothing in doubt.
 			_, err = t.ask(ctx, commit)
 		}
-		t.isBusy, err = false, cmp.Or(err, t.checkOpen())
+		t.isBusy, err = false, cmp.Or(err, t.checkOpen(), t.rejected)
 	}
 	switch {
 	case err != nil:
@@ -250,6 +211,7 @@ func (t *Txn) giveBack() {
 func (t *Txn) end(request *pb.Request) (isDone bool) {
 	mayAsk := !t.isBusy && t.failure == nil && t.token != "" && !t.isDecided
 	t.state, t.failure = rolledBack, nil
+	t.link.giveUp()
 	if mayAsk {
 		t.mu.Unlock()
 		answer, _ := t.link.exchange(context.Background(), []*pb.Request{request}, t.haste())
@@ -280,21 +242,34 @@ func (t *Txn) finishRollback(ctx context.Context) error {
 	return cmp.Or(err, t.check(answer))
 }
 
-// finish returns what a call gets, or has got unheard. It goes on for a moment after either context has ended.
-func (t *Txn) finish(ctx context.Context, request *pb.FinishRequest) (*pb.Response, error) {
+// finish returns what a call gets, or has got unheard.
+func (t *Txn) finish(ctx context.Context, request *pb.FinishRequest) (answer *pb.Response, _ error) {
 	request.Token, request.Resumed = t.token, t.resumed
+	t.link.giveUp()
+	err := t.insist(ctx, func(ctx context.Context) (err error) {
+		answer, err = ask(ctx, t.link.pool, request, (*connection).Finish, nil)
+		return err
+	})
+	return answer, err
+}
+
+// insist lets a question about the outcome go on for a moment after either context has ended. It needs no lease.
+func (t *Txn) insist(ctx context.Context, question func(context.Context) error) error {
 	t.mu.Unlock()
 	defer t.mu.Lock()
+	if t.link.hasEnded(ctx) {
+		ctx = context.WithoutCancel(ctx)
+	}
 	either, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(t.block, cancel)()
 	later, stop := outlast(either, time.Second)
 	defer stop()
-	answer, err := ask(later, t.link.pool, request, (*connection).Finish, nil)
+	err := question(later)
 	if errors.Is(err, context.Canceled) {
 		err = transient(ErrUnavailable, "no gateway had answered when the context ended")
 	}
-	return answer, err
+	return err
 }
 
 func (t *Txn) ask(ctx context.Context, request *pb.Request) (*pb.Response, error) {
@@ -313,14 +288,16 @@ func (t *Txn) exchange(ctx context.Context, request *pb.Request) (*pb.Response, 
 	messages := messagesOf(t.writes, request)
 	t.writes = nil
 	t.mu.Unlock()
-	stop := context.AfterFunc(ctx, func() { t.interrupt(ctx.Err()) })
+	stop := context.AfterFunc(ctx, func() { t.interrupt(ctx) })
 	answer, err := t.link.exchange(ctx, messages, t.link.pool.timeout)
 	stop()
 	t.mu.Lock()
 	switch {
 	case err == nil:
 		t.token, t.waited = cmp.Or(answer.Token, t.token), answer.Waited
-		t.resumed, t.isDecided = cmp.Or(t.resumed, answer.GetResumed()), t.isDecided || answer.GetEnded() != nil
+		t.resumed = cmp.Or(t.resumed, answer.GetResumed())
+		// A gateway that has had no room for a message hears no more of its stream, and keeps the locks.
+		t.isDecided = t.isDecided || (answer.GetEnded() != nil && Kind(answer.GetEnded().Kind) != ErrOverloaded)
 		return answer, nil
 	case t.state.isUnknown():
 		return nil, err
@@ -334,14 +311,18 @@ func (t *Txn) exchange(ctx context.Context, request *pb.Request) (*pb.Response, 
 
 func (t *Txn) check(answer *pb.Response) error {
 	err := errorOf(refusalOf(answer))
-	if answer.GetEnded() != nil {
+	if ended := answer.GetEnded(); ended != nil {
+		// This client sends no empty key, but a gateway of 0.4 takes a scan's mark for one.
+		if Kind(ended.Kind) == ErrInvalid && strings.Contains(ended.Message, "key must not be empty") {
+			err = lasting(ErrIncompatible, "the gateway is too old for this call: upgrade the gateways first")
+		}
 		t.fail(err)
 	}
 	return err
 }
 
 func (t *Txn) checkWanted(ctx context.Context) error {
-	if err := ctx.Err(); err != nil {
+	if err := t.link.errOf(ctx); err != nil {
 		t.fail(err)
 	}
 	return t.checkOpen()
@@ -374,11 +355,18 @@ func (t *Txn) checkOpen() error {
 	return invalid("the transaction has ended")
 }
 
-// interrupt is fail for those that do not hold Txn.mu.
-func (t *Txn) interrupt(cause error) {
+// interrupt takes the end of a context, without Txn.mu held.
+func (t *Txn) interrupt(ctx context.Context) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.fail(cause)
+	switch {
+	case t.link.hasEnded(ctx) && t.link.current().hasEnded():
+		// The signal only passes on what the call is about to learn.
+	case t.link.hasEnded(ctx) && t.state.isUnknown():
+		t.link.close()
+	default:
+		t.fail(t.link.errOf(ctx))
+	}
 }
 
 // fail breaks the stream. A commit or a detach that is under way then asks what became of it.

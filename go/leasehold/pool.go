@@ -35,6 +35,8 @@ type pool struct {
 	// By their latest failures.
 	setUpWrongly map[*endpoint]bool
 	isClosed     bool
+	// Each context ends with a stream that is telling its gateway to free its locks.
+	parting sync.Map
 }
 
 func newPool(endpoints []*endpoint, timeout time.Duration) *pool {
@@ -181,7 +183,16 @@ func (p *pool) avoidLocked(failed *endpoint, isNews bool) {
 	}
 }
 
+// part makes close wait for a stream's end.
+func (p *pool) part(stream context.Context) {
+	p.parting.Store(stream, nil)
+	context.AfterFunc(stream, func() { p.parting.Delete(stream) })
+}
+
 func (p *pool) close() {
+	for stream := range p.parting.Range {
+		<-stream.(context.Context).Done()
+	}
 	p.mu.Lock()
 	connections := p.connections
 	p.connections, p.isClosed = nil, true

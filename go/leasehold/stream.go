@@ -15,8 +15,12 @@ import (
 
 // A stream is one Transact call. It has a goroutine that reads and one that writes, since a large write can block.
 type stream struct {
-	at     *connection
+	from *pool
+	at   *connection
+	// signal is called after each change of the lease, and before the gateway can learn of that.
+	signal func()
 	cancel context.CancelFunc
+	done   context.Context
 	// Each wakes the writer, or the call that waits.
 	toSend, news chan struct{}
 
@@ -30,6 +34,10 @@ type stream struct {
 	goodUntil  time.Time
 	heardAt    time.Time
 	answer     *pb.Response
+	// A call has left that may be answered with a token.
+	mayHold bool
+	// Only `cancel` is still to be sent.
+	isParting bool
 	// One of these answers every further call.
 	last    *pb.Response
 	failure *Error
@@ -37,17 +45,22 @@ type stream struct {
 
 var errCancelled = lasting(ErrUnavailable, "the stream was cancelled")
 
-func openStream(from *pool, at *connection) *stream {
+// parting is how long a stream waits for its gateway to take the word that it is cancelled.
+const parting = time.Second
+
+func openStream(from *pool, at *connection, signal func()) *stream {
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &stream{at: at, cancel: cancel, toSend: make(chan struct{}, 1), news: make(chan struct{}, 1)}
+	s := &stream{from: from, at: at, signal: signal, cancel: cancel, done: ctx}
+	s.toSend, s.news = make(chan struct{}, 1), make(chan struct{}, 1)
 	go func() {
 		defer from.release(at)
+		defer cancel()
 		call, err := at.Transact(ctx)
 		if err == nil {
 			go s.write(ctx, call)
 			err = s.read(call)
 		}
-		if ctx.Err() == nil {
+		if !s.hasEnded() {
 			s.end(nil, at.explain(err))
 		}
 	}()
@@ -73,6 +86,10 @@ func (s *stream) write(ctx context.Context, call pb.Gateway_TransactClient) {
 			if call.Send(message) != nil {
 				return
 			}
+			if message.Cancel {
+				_ = call.CloseSend()
+				return
+			}
 		}
 	}
 }
@@ -81,12 +98,20 @@ func (s *stream) depart() (message *pb.Request) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
+	case s.isParting:
+		return &pb.Request{Cancel: true}
+	case s.failure != nil:
+		return nil
 	case s.pong != 0:
 		message, s.pong = &pb.Request{Pong: s.pong}, 0
 	case len(s.outbox) > 0:
 		message, s.outbox = s.outbox[0], s.outbox[1:]
 	default:
 		return nil
+	}
+	switch message.Call.(type) {
+	case *pb.Request_Lock, *pb.Request_Take, *pb.Request_Token, *pb.Request_Resume, *pb.Request_Rerun:
+		s.mayHold = true
 	}
 	s.departures = append(s.departures, time.Now())
 	return message
@@ -116,16 +141,26 @@ func (s *stream) read(call pb.Gateway_TransactClient) error {
 	}
 }
 
-func (s *stream) take(message *pb.Response) {
+func (s *stream) noteLease(lease *pb.Lease) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.heardAt = time.Now()
-	if lease := message.Lease; lease.GetSerial() > s.serial && lease.Received > 0 {
+	if lease.GetSerial() > s.serial && lease.Received > 0 {
 		for ; s.forgotten+1 < lease.Received && len(s.departures) > 1; s.forgotten++ {
 			s.departures = s.departures[1:]
 		}
 		s.serial, s.goodUntil = lease.Serial, s.departures[0].Add(duration(lease.GoodMs))
 	}
+}
+
+func (s *stream) take(message *pb.Response) {
+	s.noteLease(message.Lease)
+	s.signal()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.failure != nil {
+		return
+	}
+	s.heardAt = time.Now()
 	if ping := message.GetPing(); ping != nil {
 		s.pong = ping.Number
 		wake(s.toSend)
@@ -135,15 +170,46 @@ func (s *stream) take(message *pb.Response) {
 	wake(s.news)
 }
 
-// end takes the stream's last message, or breaks it.
+// end takes the stream's last message, or breaks it. A gateway keeps the locks of one that only breaks.
 func (s *stream) end(last *pb.Response, failure *Error) {
 	s.mu.Lock()
-	if s.last == nil && s.failure == nil {
+	isFirst := s.last == nil && s.failure == nil
+	if isFirst {
 		s.last, s.failure = last, failure
 	}
+	mustCancel := s.mayHold && last == nil
 	s.mu.Unlock()
-	s.cancel()
+	s.signal()
+	if isFirst && mustCancel {
+		s.from.part(s.done)
+		time.AfterFunc(parting, s.cancel)
+		s.mu.Lock()
+		s.isParting = true
+		s.mu.Unlock()
+		wake(s.toSend)
+	} else if isFirst {
+		s.cancel()
+	}
 	wake(s.news)
+}
+
+// hasEnded and lastMessage take nil for a stream that is still to be opened.
+func (s *stream) hasEnded() bool {
+	if s == nil {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.last != nil || s.failure != nil
+}
+
+func (s *stream) lastMessage() *pb.Response {
+	if s == nil {
+		return nil
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.last
 }
 
 // leaseLeft is for how long the locks are proven to last.

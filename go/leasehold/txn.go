@@ -1,10 +1,12 @@
 package leasehold
 
 import (
+	"cmp"
 	"context"
 	"iter"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -14,7 +16,7 @@ import (
 // Txn is a transaction. Its reads see the committed state at one timestamp, and its own writes.
 //
 // It takes one call at a time, but any goroutine may end it or ask about its lease. If a call's context ends, so does
-// the transaction. A bad argument leaves it as it was.
+// the transaction. A bad argument leaves it as it was, but after a write that is rejected it cannot commit or detach.
 type Txn struct {
 	reader
 	link link
@@ -22,11 +24,15 @@ type Txn struct {
 	block context.Context
 
 	// mu is held throughout each call, except while that waits.
-	mu                            sync.Mutex
-	state                         state
-	writes                        []*pb.Write
-	scans                         uint32
-	hasWritten, isBusy, isGivenUp bool
+	mu                 sync.Mutex
+	state              state
+	writes             []*pb.Write
+	scans              uint32
+	hasWritten, isBusy bool
+	// The goroutines that have called Rollback or GiveBack.
+	givenUpBy []string
+	// Why a write is missing. Nothing shows whether the application has looked at that error.
+	rejected error
 	// A gateway has said that it has ended, so nothing is left to roll back.
 	isDecided bool
 	// While it is open, why it cannot commit. Afterwards, why its commit failed.
@@ -226,22 +232,10 @@ func (t *Txn) Token(ctx context.Context) (string, error) {
 
 // LeaseLost says that the lease is lost or in doubt, so do not charge the card. It turns true before anybody else
 // can get the locks, short of an operator's abort. It is advice: the commit is what counts.
-func (t *Txn) LeaseLost() bool { return t.leaseLeft() <= 0 }
-
-// WhileHeld returns a context that is cancelled, with a transient [ErrExpired] as its cause, once LeaseLost is true.
-func (t *Txn) WhileHeld(ctx context.Context) (context.Context, context.CancelFunc) {
-	held, cancel := context.WithCancelCause(ctx)
-	lost := transient(ErrExpired, "the lease is lost or in doubt")
-	if t.LeaseLost() {
-		cancel(lost)
-	}
-	go func() {
-		for left := t.leaseLeft(); left > 0 && sleep(held, min(left, tick)) == nil; {
-			left = t.leaseLeft()
-		}
-		cancel(lost)
-	}()
-	return held, func() { cancel(nil) }
+func (t *Txn) LeaseLost() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.checkOpen() != nil || t.link.review() <= 0
 }
 
 // Waited says how long the last call stood in line, and for whom, if it did.
@@ -265,23 +259,15 @@ func (t *Txn) knownToken() string {
 	return t.token
 }
 
-func (t *Txn) leaseLeft() time.Duration {
+func (t *Txn) write(write *pb.Write, refusal error) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.checkOpen() != nil {
-		return 0
-	}
-	return t.link.leaseLeft()
-}
-
-func (t *Txn) write(write *pb.Write, refusal error) error {
-	if refusal != nil {
-		return refusal
-	}
-	return t.alone(func() error {
+	if refusal = cmp.Or(refusal, t.checkReady()); refusal == nil {
 		t.writes, t.hasWritten = append(t.writes, write), true
-		return nil
-	})
+	} else if t.rejected == nil {
+		t.rejected = invalid("a write was rejected, so the transaction cannot commit: %s", strings.TrimPrefix(refusal.Error(), "leasehold: "))
+	}
+	return refusal
 }
 
 func (t *Txn) waitOf(options []LockOption) (uint32, error) {

@@ -118,7 +118,10 @@ type Request struct {
 	Call isRequest_Call `protobuf_oneof:"call"`
 	// With `commit`: the highest commit timestamp that the application has been told, by any gateway. This commit lands
 	// above it. If that came from another gateway, the oracle must be reachable within 2 s, or it goes ahead in no promised order.
-	After         uint64 `protobuf:"varint,16,opt,name=after,proto3" json:"after,omitempty"`
+	After uint64 `protobuf:"varint,16,opt,name=after,proto3" json:"after,omitempty"`
+	// Instead of all the above: breaks the stream and frees its locks at once, also during a call. First tell whoever relies on
+	// the lease. Then close your side, and give the stream a moment to end: gRPC drops what a cancelled one has not yet sent.
+	Cancel        bool `protobuf:"varint,17,opt,name=cancel,proto3" json:"cancel,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -341,6 +344,13 @@ func (x *Request) GetAfter() uint64 {
 	return 0
 }
 
+func (x *Request) GetCancel() bool {
+	if x != nil {
+		return x.Cancel
+	}
+	return false
+}
+
 type isRequest_Call interface {
 	isRequest_Call()
 }
@@ -507,7 +517,9 @@ type Fragments struct {
 	// read or write that.
 	Next string `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
 	// By stream. Each counts as a `Request` that has only this `pong`, and comes before every request that is not yet whole.
-	Pongs         map[uint32]uint64 `protobuf:"bytes,3,rep,name=pongs,proto3" json:"pongs,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	Pongs map[uint32]uint64 `protobuf:"bytes,3,rep,name=pongs,proto3" json:"pongs,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// Instead of all the above, and as the last message: `Request.cancel` for every stream.
+	Cancel        bool `protobuf:"varint,4,opt,name=cancel,proto3" json:"cancel,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -563,6 +575,13 @@ func (x *Fragments) GetPongs() map[uint32]uint64 {
 	return nil
 }
 
+func (x *Fragments) GetCancel() bool {
+	if x != nil {
+		return x.Cancel
+	}
+	return false
+}
+
 type Fragment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Which `Transact` stream it belongs to, from 1. A number above all earlier ones opens a stream.
@@ -572,7 +591,7 @@ type Fragment struct {
 	Data []byte `protobuf:"bytes,2,opt,name=data,proto3" json:"data,omitempty"`
 	// The request goes on in the stream's next fragment.
 	More bool `protobuf:"varint,3,opt,name=more,proto3" json:"more,omitempty"`
-	// Instead of data: breaks the stream. Responses that were on their way may still come.
+	// Instead of data: `Request.cancel`. Responses that were on their way may still come.
 	Cancel        bool `protobuf:"varint,4,opt,name=cancel,proto3" json:"cancel,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1302,6 +1321,10 @@ type Options struct {
 	Attempt uint32  `protobuf:"varint,9,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	// For `KeepAlive`.
 	Member *Member `protobuf:"bytes,10,opt,name=member,proto3" json:"member,omitempty"`
+	// Refused, since to ignore it could end another's hold. `Finish` has taken its place.
+	//
+	// Deprecated: Marked as deprecated in leasehold/v1/gateway.proto.
+	ResumeTurn *uint32 `protobuf:"varint,11,opt,name=resume_turn,json=resumeTurn,proto3,oneof" json:"resume_turn,omitempty"`
 	// The commit also checks the reads and scans, and is a CONFLICT if they have changed. So send it even if nothing was
 	// written. Such a transaction cannot detach, but a resumer may be one.
 	Serializable bool `protobuf:"varint,12,opt,name=serializable,proto3" json:"serializable,omitempty"`
@@ -1410,6 +1433,14 @@ func (x *Options) GetMember() *Member {
 		return x.Member
 	}
 	return nil
+}
+
+// Deprecated: Marked as deprecated in leasehold/v1/gateway.proto.
+func (x *Options) GetResumeTurn() uint32 {
+	if x != nil && x.ResumeTurn != nil {
+		return *x.ResumeTurn
+	}
+	return 0
 }
 
 func (x *Options) GetSerializable() bool {
@@ -1998,6 +2029,9 @@ type Detach struct {
 	//
 	// Others can find such a hold, and buy it. So if a first detach with rows gets no answer, or the error `unknown`, cancel the
 	// stream and do not call `Finish`.
+	//
+	// A gateway of 0.4 would detach without the rows. So send a `ScanMark` with them that closes the scan 2^32 - 1. That does
+	// nothing at a later one, and makes that one end the transaction as `invalid`, for an empty key.
 	Publish       []*Row `protobuf:"bytes,2,rep,name=publish,proto3" json:"publish,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2639,7 +2673,8 @@ func (x *Waited) GetHolder() *Holder {
 	return nil
 }
 
-// How long the locks are proven to last, short of an operator's `abort`. A late message proves no more than a prompt one.
+// How long the locks are proven to last, short of an operator's `abort`, unless the application commits, detaches or gives them
+// up. A late message proves no more than a prompt one.
 type Lease struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// How many messages the gateway had read from the stream that carries this.
@@ -4487,7 +4522,7 @@ var File_leasehold_v1_gateway_proto protoreflect.FileDescriptor
 
 const file_leasehold_v1_gateway_proto_rawDesc = "" +
 	"\n" +
-	"\x1aleasehold/v1/gateway.proto\x12\fleasehold.v1\"\x87\a\n" +
+	"\x1aleasehold/v1/gateway.proto\x12\fleasehold.v1\"\x9f\a\n" +
 	"\aRequest\x12/\n" +
 	"\aoptions\x18\x01 \x01(\v2\x15.leasehold.v1.OptionsR\aoptions\x12\x12\n" +
 	"\x04pong\x18\x02 \x01(\x04R\x04pong\x12+\n" +
@@ -4510,13 +4545,15 @@ const file_leasehold_v1_gateway_proto_rawDesc = "" +
 	"\bsnapshot\x18\x16 \x01(\v2\x16.leasehold.v1.SnapshotH\x00R\bsnapshot\x12(\n" +
 	"\x04keep\x18\x17 \x01(\v2\x12.leasehold.v1.KeepH\x00R\x04keep\x12\x1d\n" +
 	"\tnext_page\x18\x1e \x01(\rH\x00R\bnextPage\x12\x18\n" +
-	"\x05after\x18\x10 \x01(\x04B\x020\x01R\x05afterB\x06\n" +
+	"\x05after\x18\x10 \x01(\x04B\x020\x01R\x05after\x12\x16\n" +
+	"\x06cancel\x18\x11 \x01(\bR\x06cancelB\x06\n" +
 	"\x04call\"\a\n" +
-	"\x05Empty\"\xc9\x01\n" +
+	"\x05Empty\"\xe1\x01\n" +
 	"\tFragments\x124\n" +
 	"\tfragments\x18\x01 \x03(\v2\x16.leasehold.v1.FragmentR\tfragments\x12\x12\n" +
 	"\x04next\x18\x02 \x01(\tR\x04next\x128\n" +
-	"\x05pongs\x18\x03 \x03(\v2\".leasehold.v1.Fragments.PongsEntryR\x05pongs\x1a8\n" +
+	"\x05pongs\x18\x03 \x03(\v2\".leasehold.v1.Fragments.PongsEntryR\x05pongs\x12\x16\n" +
+	"\x06cancel\x18\x04 \x01(\bR\x06cancel\x1a8\n" +
 	"\n" +
 	"PongsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
@@ -4568,7 +4605,7 @@ const file_leasehold_v1_gateway_proto_rawDesc = "" +
 	"\tgive_back\x18\x04 \x01(\v2\x13.leasehold.v1.EmptyH\x00R\bgiveBack\x12-\n" +
 	"\x06detach\x18\x05 \x01(\v2\x13.leasehold.v1.EmptyH\x00R\x06detach\x12/\n" +
 	"\aresumed\x18\x06 \x01(\v2\x15.leasehold.v1.ResumedR\aresumedB\x06\n" +
-	"\x04call\"\xda\x03\n" +
+	"\x04call\"\x8e\x04\n" +
 	"\aOptions\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\blease_ms\x18\x02 \x01(\rR\aleaseMs\x12\x16\n" +
@@ -4581,14 +4618,17 @@ const file_leasehold_v1_gateway_proto_rawDesc = "" +
 	"\x06run_id\x18\b \x01(\x06B\x020\x01H\x03R\x05runId\x88\x01\x01\x12\x18\n" +
 	"\aattempt\x18\t \x01(\rR\aattempt\x12,\n" +
 	"\x06member\x18\n" +
-	" \x01(\v2\x14.leasehold.v1.MemberR\x06member\x12\"\n" +
+	" \x01(\v2\x14.leasehold.v1.MemberR\x06member\x12(\n" +
+	"\vresume_turn\x18\v \x01(\rB\x02\x18\x01H\x04R\n" +
+	"resumeTurn\x88\x01\x01\x12\"\n" +
 	"\fserializable\x18\f \x01(\bR\fserializable\x12 \n" +
 	"\vtraceparent\x18\r \x01(\tR\vtraceparentB\n" +
 	"\n" +
 	"\b_ping_msB\x0e\n" +
 	"\f_max_hold_msB\x0f\n" +
 	"\r_lock_wait_msB\t\n" +
-	"\a_run_idJ\x04\b\v\x10\f\":\n" +
+	"\a_run_idB\x0e\n" +
+	"\f_resume_turn\":\n" +
 	"\x06Member\x12\x18\n" +
 	"\x05group\x18\x01 \x01(\x06B\x020\x01R\x05group\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\"[\n" +

@@ -43,13 +43,14 @@ const (
 type GatewayClient interface {
 	// One transaction. Send a call, read its answer, and go on until `commit` or `rollback`.
 	// A stream that ends in any other way rolls the transaction back, unless its commit, or a detach that publishes, got there first.
-	// If it has resumed a hold, it gives that back instead.
+	// If it has resumed a hold, it gives that back instead. Once the stream has had a token, that waits for the end of its lease,
+	// unless you send `cancel` or call `Finish`: a proxy can break a stream at this end alone.
 	//
 	// Keep reading between calls too, and answer each `Ping`: that is what renews the lease.
 	// So do not close your side of the stream before the last answer, unless a `KeepAlive` renews it.
 	Transact(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[Request, Response], error)
 	// Optional: any number of `Transact` streams in one, which costs both sides far less. If it ends, in whatever way, they all
-	// break. Begin transactions on it for less than a second, and cancel it once they have ended. A gateway that is stopping
+	// break. Begin transactions on it for less than a second, and end it once they have ended. A gateway that is stopping
 	// waits for that, and cannot send you elsewhere before.
 	//
 	// The response's header `leasehold-multiplex` names the stream. To go on in another, open one with the first stream's name
@@ -268,13 +269,14 @@ func (c *gatewayClient) Acknowledge(ctx context.Context, in *AcknowledgeRequest,
 type GatewayServer interface {
 	// One transaction. Send a call, read its answer, and go on until `commit` or `rollback`.
 	// A stream that ends in any other way rolls the transaction back, unless its commit, or a detach that publishes, got there first.
-	// If it has resumed a hold, it gives that back instead.
+	// If it has resumed a hold, it gives that back instead. Once the stream has had a token, that waits for the end of its lease,
+	// unless you send `cancel` or call `Finish`: a proxy can break a stream at this end alone.
 	//
 	// Keep reading between calls too, and answer each `Ping`: that is what renews the lease.
 	// So do not close your side of the stream before the last answer, unless a `KeepAlive` renews it.
 	Transact(grpc.BidiStreamingServer[Request, Response]) error
 	// Optional: any number of `Transact` streams in one, which costs both sides far less. If it ends, in whatever way, they all
-	// break. Begin transactions on it for less than a second, and cancel it once they have ended. A gateway that is stopping
+	// break. Begin transactions on it for less than a second, and end it once they have ended. A gateway that is stopping
 	// waits for that, and cannot send you elsewhere before.
 	//
 	// The response's header `leasehold-multiplex` names the stream. To go on in another, open one with the first stream's name

@@ -3,6 +3,7 @@
 The first process holds the seat, detaches, and is killed. The webhook arrives twice, as webhooks do.
 """
 
+import hashlib
 import subprocess
 import sys
 import time
@@ -20,14 +21,19 @@ def start_checkout(db: leasehold.Client, seat: str, buyer: str) -> str:
 
 
 def payment_confirmed(db: leasehold.Client, handle: str) -> str:
-    """After an error, answer with a failure, so that the provider sends the webhook again. The hold is still there."""
+    """After an error the hold may still be there. Answer with a failure, so that the provider sends this again."""
+    receipt = "receipt/" + hashlib.sha256(handle.strip().encode()).hexdigest()
     try:
-        with db.resume(handle):
+        with db.resume(handle) as txn:
+            txn.put(receipt, "")
             return "bought"  # Leaving the block commits.
     except leasehold.AlreadyCommitted:
         return "handled by another request"
     except leasehold.RolledBack:
         return "too late, so refund the card"
+    except leasehold.TooOld:
+        # The hold ended longer ago than the store remembers, so only a row can say how.
+        return "too late, so refund the card" if db.get(receipt) is None else "handled by another request"
 
 
 with leasehold.Client(name="webhook example") as db:

@@ -31,6 +31,8 @@ objects: dict[str | None, Any] = {None: leasehold.aio if IS_ASYNC else leasehold
 endings: dict[str, concurrent.futures.Future[None]] = {}
 errors: dict[object, BaseException] = {}
 buffers: list[bytearray] = []
+given_up: set[object] = set()
+"""Their work is to count as the one that has done that."""
 
 
 def say(**message: object) -> None:
@@ -92,10 +94,18 @@ def finish(call: Callable[[], Any], cancel_after: float | None = None) -> Any:
 
 
 def block(number: int, db: Any, call: str, options: dict[str, Any]) -> Any:
-    def work(txn: object) -> Any:
+    def work(txn: Any) -> Any:
         endings[name := str(to_json(txn))] = ending = concurrent.futures.Future[None]()
         say(id=number, work=name)
-        return asyncio.wrap_future(ending) if IS_ASYNC else ending.result()
+        if IS_ASYNC:
+            return await_end(txn, ending)
+        ending.result()
+        return txn.give_back() if txn in given_up else None
+
+    async def await_end(txn: Any, ending: concurrent.futures.Future[None]) -> None:
+        await asyncio.wrap_future(ending)
+        if txn in given_up:
+            await txn.give_back()
 
     async def enter() -> None:
         opened = getattr(db, call)(**options)
@@ -133,6 +143,8 @@ def perform(number: int, on: Any, call: str, options: dict[str, Any]) -> Any:
         case "leave":
             own = {"application": ZeroDivisionError(), "unavailable": leasehold.Unavailable("from the payment")}
             return endings.pop(on).set_exception(own.get(options["error"]) or errors[options["error"]])
+        case "rollback" | "give_back" if not options.pop("as_watchdog", False):
+            given_up.add(target)
         case "stall":
             # The second keeps the GIL, so it stops the client's own thread too.
             time.sleep(options["for"]) if IS_ASYNC else ctypes.PyDLL(None).usleep(int(options["for"] * 1e6))

@@ -216,3 +216,30 @@ def test_a_transaction_dropped_after_an_error_needs_no_collection(cluster: Clust
         asyncio.run(main())
     finally:
         gc.enable()
+
+
+@pytest.mark.parametrize("style", ["threads", "asyncio"])
+def test_a_process_that_exits_gives_its_locks_back_after_its_last_atexit_handler(
+    cluster: Cluster, db: leasehold.Client, key: str, style: str
+) -> None:
+    program = """
+import asyncio, atexit, sys
+atexit.register(lambda: last.commit())
+import leasehold
+
+async def hold():
+    global left
+    left = leasehold.aio.Client(gateway, lease=600).transaction()
+    await left.lock([key + "left"])
+
+_, gateway, key, style = sys.argv
+db = leasehold.Client(gateway, lease=600)
+last, left = db.transaction(), db.transaction()
+last.lock([key])
+last.put(key, "ann")
+left.lock([key + "left"]) if style == "threads" else asyncio.run(hold())
+"""
+    ended = subprocess.run([sys.executable, "-c", program, cluster.gateway, key, style], capture_output=True, text=True)
+    assert (ended.returncode, ended.stderr) == (0, "")
+    with db.transaction() as txn:
+        assert txn.lock([key, key + "left"]) == [b"ann", None]

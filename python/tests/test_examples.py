@@ -74,6 +74,22 @@ def test_webhook_checkout(cluster: Cluster) -> None:
     ]
 
 
+def test_a_webhook_that_comes_after_the_history_window_refunds_only_what_was_not_bought(
+    cluster: Cluster, db: leasehold.Client, key: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def too_old(_: str) -> None:
+        raise leasehold.TooOld("the hold is older than the history that is kept")
+
+    monkeypatch.setenv("LEASEHOLD_GATEWAY", cluster.gateway)
+    monkeypatch.setattr(sys, "argv", ["webhook_checkout.py"])
+    shop = runpy.run_path(str(Path(__file__).parents[1] / "examples" / "webhook_checkout.py"))
+    bought, lapsed = (shop["start_checkout"](db, key + seat, "ann") for seat in "ab")
+    assert shop["payment_confirmed"](db, bought) == "bought"
+    monkeypatch.setattr(db, "resume", too_old)
+    assert shop["payment_confirmed"](db, bought) == "handled by another request"
+    assert shop["payment_confirmed"](db, lapsed) == "too late, so refund the card"
+
+
 def test_general_admission(cluster: Cluster) -> None:
     assert run(cluster, "general_admission.py") == ["5 orders, 1 left, 400 taken in"]
 

@@ -428,6 +428,7 @@ def test_what_is_wrong_with_one_transaction_of_a_multiplex_ends_no_other(
         outbox.put(gateway_pb2.Fragments(fragments=[gateway_pb2.Fragment(stream=2, cancel=True)]))
         eventually(lambda: db.held(prefix=key) == [f"{key}{stream}".encode() for stream in (1, 3)])
         assert send(1, gateway_pb2.Request(commit=gateway_pb2.Empty()).SerializeToString()).committed.timestamp
+        outbox.put(gateway_pb2.Fragments(cancel=True))
         outbox.put(None)
         eventually(lambda: db.held(prefix=key) == [])
 
@@ -497,9 +498,10 @@ def test_only_the_stream_that_a_multiplex_names_goes_on_with_it(
         call, outbox, name = open_stream()
         lock = gateway_pb2.Lock(keys=[gateway_pb2.LockKey(key=key.encode())])
         outbox.put(message(gateway_pb2.Request(options=gateway_pb2.Options(lease_ms=600_000), lock=lock)))
-        assert next(one for batch in call for one in batch.responses if one.HasField("rows"))
+        tokens.append(next(one.token for batch in call for one in batch.responses if one.HasField("rows")))
         return call, outbox, name
 
+    tokens: list[str] = []
     sale = gateway_pb2.Request(writes=[gateway_pb2.Write(key=key.encode(), value=b"ann")], commit=gateway_pb2.Empty())
     with grpc.insecure_channel(cluster.gateway) as channel:
         kinds = gateway_pb2.Fragments.SerializeToString, gateway_pb2.Responses.FromString
@@ -513,6 +515,8 @@ def test_only_the_stream_that_a_multiplex_names_goes_on_with_it(
         first.cancel()
         assert not list(second)
         assert db.get(key) is None
+        assert db.outcome(tokens[0]) is leasehold.Outcome.UNDECIDED
+        assert db.settle(tokens[0]) is leasehold.Outcome.ROLLED_BACK
 
         first, outbox, name = hold()
         (second, to_second, chosen), (third, to_third, _) = open_stream(name), open_stream(name)

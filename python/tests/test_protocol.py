@@ -16,6 +16,7 @@ class Raw:
         def method(shape: Any, name: str, request: Any, answer: Any) -> Any:
             return shape(f"/leasehold.v1.Gateway/{name}", request.SerializeToString, answer.FromString)
 
+        self.transact = method(channel.stream_stream, "Transact", pb.Request, pb.Response)
         self.watch = method(channel.unary_stream, "Watch", pb.WatchRequest, pb.Commits)
         self.acknowledge = method(channel.unary_unary, "Acknowledge", pb.AcknowledgeRequest, pb.Acknowledged)
         self.subscribe = method(channel.unary_stream, "Subscribe", pb.Subscription, pb.Commits)
@@ -62,6 +63,17 @@ def test_a_scan_of_0_4_is_told_where_to_go_on(db: leasehold.Client, key: str) ->
         first = call(txn, pb.Request(scan=pb.Scan(start=keys[0], end=keys[-1], one_page=True)))
         second = call(txn, pb.Request(scan=pb.Scan(start=first.rest, end=keys[-1], one_page=True)))
     assert ([row.key for row in second.rows], second.HasField("rest")) == (keys[1024:-1], False)
+
+
+def test_a_rollback_of_0_3_is_refused_and_ends_no_hold(db: leasehold.Client, raw: Raw, key: str) -> None:
+    with db.transaction() as txn:
+        txn.put(key, "ann")
+        handle = txn.detach(600)
+    requests = [pb.Request(options=pb.Options(resume_turn=1), resume=handle), pb.Request(rollback=pb.Empty())]
+    *_, refusal = raw.transact(iter(requests))
+    assert refusal.ended.kind == "invalid"
+    db.resume(handle).commit()
+    assert db.get(key) == b"ann"
 
 
 def test_a_resume_that_no_gateway_gave_is_refused(raw: Raw) -> None:

@@ -1,12 +1,12 @@
 import { LeaseholdError, TooOld } from "./errors.js";
 import { endpointsOf, Gateways } from "./gateways.js";
-import { advice, errorOf } from "./kinds.js";
+import { advice, check } from "./kinds.js";
 import { Link } from "./link.js";
 import { noteCommit } from "./order.js";
 import * as pb from "./protocol.js";
 import { randomId } from "./random.js";
 import { type NamedSnapshot, OpenSnapshots, Snapshot, snapshotOf } from "./snapshot.js";
-import { sleep } from "./time.js";
+import { now, sleep } from "./time.js";
 import { Transaction } from "./transaction.js";
 import {
   checkOptions,
@@ -26,7 +26,7 @@ import { Watch, type WatchOptions } from "./watch.js";
 /** An open hold, and what it publishes under a key. */
 export interface FoundHold {
   value: Buffer;
-  /** Zero if only a resumer keeps it. */
+  /** Zero if only a resumer keeps it, or it may have run out while the answer was on its way. */
   leftMs: number;
   /** It works for as long as the one that the detach gave, but is spelled differently. */
   handle: string;
@@ -166,15 +166,16 @@ export class Client {
   async extend(handle: string, ttlMs: number, options: CallOptions = {}): Promise<number> {
     checkOptions(options, ["signal"]);
     const request = { handle: text("a handle", handle), ttlMs: milliseconds("ttlMs", ttlMs) };
-    return (await this.#gateways.ask(pb.GatewayService.extendHold, request, { ...options, check })).leftMs;
+    return this.#gateways.extend(request, options.signal);
   }
 
   /** The open hold that publishes the key. After its end, or once it has withdrawn the row, `null`. */
   async findHold(key: Data, options: CallOptions = {}): Promise<FoundHold | null> {
     checkOptions(options, ["signal"]);
-    const request = { key: keyOf(key) };
+    const [request, began] = [{ key: keyOf(key) }, now()];
     const found = await this.#gateways.ask(pb.GatewayService.findHold, request, { ...options, check });
-    return found.value ? { value: found.value, leftMs: found.leftMs, handle: found.handle } : null;
+    const leftMs = Math.max(Math.floor(began + found.leftMs - now()), 0);
+    return found.value ? { value: found.value, leftMs, handle: found.handle } : null;
   }
 
   /** What a new transaction could `take` from a counter now: its value, less all that is reserved. */
@@ -309,9 +310,4 @@ export class Client {
 function checkWork(work: unknown, options: unknown, known: string[]): void {
   if (typeof work !== "function") refuse("the work", "a function", work);
   checkOptions(options, known);
-}
-
-/** For the answers that carry their own error. */
-function check({ error }: { error?: pb.Error | undefined }): void {
-  if (error) throw errorOf(error);
 }

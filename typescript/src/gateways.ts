@@ -5,7 +5,8 @@ import type { MethodDefinition } from "@grpc/grpc-js";
 import { Asking } from "./asking.js";
 import { Connection, type Endpoint } from "./connection.js";
 import { Invalid, Overloaded, Unavailable } from "./errors.js";
-import { clientClosed, mayBeTheGateways } from "./kinds.js";
+import { check, clientClosed, mayBeTheGateways } from "./kinds.js";
+import * as pb from "./protocol.js";
 import { Countdown, now, sleep, waitAtMost } from "./time.js";
 import { TlsFolder } from "./tls.js";
 import { refuse, text } from "./values.js";
@@ -180,6 +181,17 @@ export class Gateways {
     return asking;
   }
 
+  /** Gives the time that is sure to be left. If that is under half of the answer's, it asks once more. */
+  async extend(request: pb.ExtendHoldRequest, signal?: AbortSignal): Promise<number> {
+    for (const isLast of [false, true]) {
+      const began = now();
+      const { leftMs } = await this.ask(pb.GatewayService.extendHold, request, { signal, check });
+      const sureMs = Math.floor(began + leftMs - now());
+      if (sureMs > (isLast ? 0 : leftMs / 2)) return sureMs;
+    }
+    throw new Unavailable("the gateway's answers take longer than the hold has left", { transient: true });
+  }
+
   close(): Promise<void> {
     return (this.#closing ??= this.#close());
   }
@@ -188,7 +200,8 @@ export class Gateways {
     await Promise.all([...this.users].map(async (user) => user.close()));
     // The calls that this has interrupted now ask what became of them.
     await sleep(0);
-    await waitAtMost(CLOSE_MS, Promise.allSettled(this.#questions));
+    const partings = [...this.#connections, ...this.#retired].map(({ session }) => session.part());
+    await waitAtMost(CLOSE_MS, Promise.allSettled([...this.#questions, ...partings]));
     this.#closed = true;
     for (const connection of [...this.#connections, ...this.#retired]) connection.close();
     for (const { successor } of this.#dials.values()) successor.close();

@@ -47,3 +47,8 @@ export function mayBeTheGateways(error: unknown): error is errors.LeaseholdError
 export function clientClosed(): errors.Invalid {
   return new errors.Invalid("the client is closed");
 }
+
+/** For the answers that carry their own error. */
+export function check({ error }: { error?: pb.Error | undefined }): void {
+  if (error) throw errorOf(error);
+}

@@ -25,6 +25,8 @@ export class Link {
   #stream: Stream | undefined;
   #wasAnswered = false;
   #isClosed = false;
+  /** `Finish` frees the locks, even if the stream still works. */
+  #isFinished = false;
   /** A gateway has said that the transaction has ended, so nothing is left to roll back. */
   #isDecided = false;
 
@@ -45,7 +47,7 @@ export class Link {
   }
 
   get leaseLost(): boolean {
-    return this.#wasAnswered && now() >= (this.#stream?.goodUntil ?? -Infinity);
+    return this.#isFinished || (this.#wasAnswered && now() >= (this.#stream?.goodUntil ?? -Infinity));
   }
 
   /** Sends the messages of one call. Rejects only if the stream has failed, which ends the transaction. */
@@ -66,6 +68,7 @@ export class Link {
 
   /** What this call gets, or has got unheard. Rejects if no gateway can say. */
   finish(call: "commit" | "rollback" | "giveBack" | "detach"): Promise<Answer> {
+    this.#isFinished = true;
     return this.gateways.ask(pb.GatewayService.finish, { token: this.token, resumed: this.resumed, [call]: {} });
   }
 

@@ -5,6 +5,9 @@
  * gateway to go on in.
  *
  * Invariant: an echo leaves with the next message. It waits for no request's end, and for no search for such a stream.
+ *
+ * Invariant: it ends only after all its transactions, and says so in its last message. A gateway keeps the locks of a
+ * stream that only breaks.
  */
 
 import { type ClientDuplexStream, Metadata, status, type StatusObject } from "@grpc/grpc-js";
@@ -24,6 +27,8 @@ const MOVE_TRIES = 32;
 const TRY_MS = 250;
 /** For all but the first `MOVE_TRIES`. A gateway that is stopping is never found, and writes wait meanwhile. */
 const SEARCH_MS = 4000;
+/** For the gateway to take the last message. gRPC drops what a cancelled call has not yet sent. */
+const PARTING_MS = 1000;
 const NAME_HEADER = "leasehold-multiplex";
 
 type Call = ClientDuplexStream<pb.Fragments, pb.Responses>;
@@ -51,6 +56,8 @@ export class Multiplex {
   readonly #echoes = new Map<Stream, bigint>();
   #isWriting = false;
   #isSearching = false;
+  #hasWritten = false;
+  #isParting = false;
 
   constructor(readonly connection: Connection) {
     this.#leg = this.#openLeg();
@@ -79,7 +86,7 @@ export class Multiplex {
 
   seal(): void {
     this.isSealed = true;
-    if (this.#streams.size === 0) this.#cancel();
+    if (this.#streams.size === 0 && !this.#isParting) this.#part();
   }
 
   giveTurn(stream: Stream): void {
@@ -94,6 +101,17 @@ export class Multiplex {
 
   get #isOver(): boolean {
     return this.#leg.hasEnded || (this.isSealed && this.#streams.size === 0);
+  }
+
+  #part(): void {
+    this.#isParting = true;
+    const last = this.#leg.call.writableEnded ? this.#next?.leg : this.#leg;
+    if (!last || last.hasEnded || !this.#hasWritten) {
+      this.#cancel();
+      return;
+    }
+    last.call.end({ fragments: [], pongs: {}, next: "", cancel: true });
+    this.connection.session.keep(waitAtMost(PARTING_MS, last.ended).then(() => this.#cancel()));
   }
 
   #cancel(): void {
@@ -123,7 +141,8 @@ export class Multiplex {
     const hasData = this.#turns.size > 0 && !this.#isSearching;
     this.#isWriting = (hasData || this.#echoes.size > 0 || this.#next !== undefined) && !this.#isOver;
     if (!this.#isWriting) return;
-    const message: pb.Fragments = { fragments: [], pongs: {}, next: this.#next?.name ?? "" };
+    const message: pb.Fragments = { fragments: [], pongs: {}, next: this.#next?.name ?? "", cancel: false };
+    this.#hasWritten = true;
     let total = 0;
     for (const [stream, ping] of this.#echoes) {
       if ((total += FRAMING_BYTES) >= MESSAGE_BYTES) break;

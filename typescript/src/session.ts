@@ -28,6 +28,7 @@ export class Session {
   #joined = 0n;
   #multiplex: Multiplex | undefined;
   readonly #calls = new Map<Connection, Call>();
+  readonly #partings = new Set<Promise<void>>();
   #ticker: NodeJS.Timeout | undefined;
 
   constructor(
@@ -45,6 +46,18 @@ export class Session {
 
   leave({ number }: pb.Member): void {
     this.#members.delete(number);
+  }
+
+  /** Takes the end of a multiplex that is telling the gateway to free its locks. */
+  keep(parting: Promise<void>): void {
+    this.#partings.add(parting);
+    void parting.then(() => this.#partings.delete(parting));
+  }
+
+  /** Call it once its transactions have ended. It waits until the gateway has heard that, for a moment. */
+  async part(): Promise<void> {
+    this.#multiplex?.seal();
+    await Promise.all(this.#partings);
   }
 
   stop(): void {

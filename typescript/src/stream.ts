@@ -21,7 +21,7 @@ const NOTHING = Buffer.alloc(0);
 export type Answer = pb.Response;
 
 export function encode(request: Partial<pb.Request>): Buffer {
-  return pb.GatewayService.transact.requestSerialize({ pong: 0n, after: 0n, writes: [], ...request });
+  return pb.GatewayService.transact.requestSerialize({ pong: 0n, after: 0n, cancel: false, writes: [], ...request });
 }
 
 interface Reader {

@@ -3,17 +3,30 @@
  *
  * Invariant: from when a commit is sent until its outcome is known, every error is `CommitUnknown`.
  *
- * Invariant: `perform` ends well only if the transaction has committed or detached, or the application has given it up.
+ * Invariant: `perform` ends well only if the transaction has committed or detached, or the work itself has given it up.
+ *
+ * Invariant: no handle is given for a hold that may have run out while the answer was on its way.
  *
  * No commit or detach that changes anything is sent without a token, with which any gateway can `Finish` it.
  */
 
-import { AlreadyCommitted, CommitUnknown, Detached, Invalid, RolledBack, Unavailable } from "./errors.js";
+import { Block } from "./awaiting.js";
+import {
+  AlreadyCommitted,
+  CommitUnknown,
+  Detached,
+  HandleReplaced,
+  Incompatible,
+  Invalid,
+  RolledBack,
+  Unavailable,
+} from "./errors.js";
 import { clientClosed, errorOf } from "./kinds.js";
 import type { Call, Link } from "./link.js";
 import { lastCommit, noteCommit } from "./order.js";
 import type * as pb from "./protocol.js";
 import type { Answer } from "./stream.js";
+import { now } from "./time.js";
 import * as values from "./values.js";
 import type { Data, Expectations, Keys, PutOptions, Row, ScanOptions } from "./values.js";
 
@@ -21,6 +34,8 @@ const PART_BYTES = 1 << 20;
 /** At least what a key and its value take in a message, beyond their own bytes. */
 const FRAMING_BYTES = 24;
 const EMPTY = Buffer.alloc(0);
+/** A gateway that would drop the rows to publish fails at the mark that closes this. */
+const NO_SCAN = 2 ** 32 - 1;
 
 export interface WaitOptions {
   /** How long to wait while another holds a row. Zero does not wait. The default is the client's `lockWaitMs`. */
@@ -55,7 +70,9 @@ export class Transaction {
   #hasWritten = false;
   #scans = 0;
   #isBusy = false;
+  readonly #block = new Block();
   #isGivenUp = false;
+  #isGivenUpByWork = false;
   /** While it is open, why it cannot commit. Afterwards, why its commit failed. A signal's reason can be any value. */
   #failure: { error: unknown } | undefined;
   #committing: Promise<void> | undefined;
@@ -192,7 +209,9 @@ export class Transaction {
     const detach = { ttlMs: values.milliseconds("ttlMs", ttlMs), publish: values.publishedOf(options.publish) };
     return this.#alone(async () => {
       if (!this.#link.token) await this.#call({ token: {} });
+      if (detach.publish.length > 0) this.#writes.push({ key: EMPTY, scan: { id: NO_SCAN } });
       if (detach.publish.length > 0 && !this.#link.resumed) return this.#publish(detach);
+      const began = now();
       const recover = async (): Promise<Answer | undefined> => {
         const late = await this.#link.finish("detach").catch(() => undefined);
         return late?.handle === undefined ? undefined : late;
@@ -204,6 +223,10 @@ export class Transaction {
       });
       if ((answer.ended ?? answer.error)?.kind === "unavailable") answer = (await recover()) ?? answer;
       const { handle = "" } = this.#check(answer);
+      await this.#confirm(handle, detach.ttlMs, began).catch((error: unknown) => {
+        this.#fail(error);
+        throw error;
+      });
       // A rollback that crossed the answer ends a first hold.
       if (this.#state !== "open" && !this.#link.resumed) this.#checkOpen();
       this.#close("detached");
@@ -226,21 +249,33 @@ export class Transaction {
   /**
    * Frees the locks. It does not undo a commit.
    * It also ends a hold that it has resumed. Only that can fail, and then the hold has committed or still may.
+   * Unless the work awaits this or `giveBack`, its block fails.
    */
   async rollback(): Promise<void> {
+    await this.#giveUp(() => this.#rollBack());
+  }
+
+  /** Leaves a resumed hold as it was detached, and rolls any other transaction back. It never fails. */
+  async giveBack(): Promise<void> {
+    await this.#giveUp(() => this.#giveBack());
+  }
+
+  async #giveUp(end: () => Promise<void>): Promise<void> {
     this.#isGivenUp = true;
+    try {
+      await end();
+    } finally {
+      if (await this.#block.awaitsCaller()) this.#isGivenUpByWork = true;
+    }
+  }
+
+  async #rollBack(): Promise<void> {
     if (!this.#link.resumed) return this.#giveBack();
     if (this.#state === "inDoubt") await this.#committing;
     if (this.#state === "committed") throw new AlreadyCommitted("the hold has committed");
     if (this.#state === "detached") this.#checkOpen();
     if (!(this.#state === "open" && (await this.#end("rollback")))) await this.#finishRollback();
     this.#link.resumed = undefined;
-  }
-
-  /** Leaves a resumed hold as it was detached, and rolls any other transaction back. It never fails. */
-  async giveBack(): Promise<void> {
-    this.#isGivenUp = true;
-    await this.#giveBack();
   }
 
   /** @internal Runs the work, and then commits, or gives back after an error. */
@@ -253,8 +288,9 @@ export class Transaction {
     signal?.addEventListener("abort", abort);
     gateways.users.add(user);
     try {
-      const result = await work();
-      if (this.#isUnknown || !(this.#state === "detached" || this.#isGivenUp)) await this.commit();
+      const result = await this.#block.run(work);
+      if (this.#state === "rolledBack" && this.#isGivenUp) this.#checkGivenUpByWork();
+      else if (this.#state !== "detached") await this.commit();
       return result;
     } catch (error) {
       await this.#giveBack();
@@ -279,13 +315,39 @@ export class Transaction {
     return this.#state === "inDoubt" || this.#state === "mayBeFound";
   }
 
+  #checkGivenUpByWork(): void {
+    if (this.#isGivenUpByWork) return;
+    const who = "code that the work does not await";
+    if (!this.#link.resumed) throw new RolledBack(`${who} has rolled the transaction back`);
+    throw new Unavailable(`${who} has given the hold up, but it may still be there`, { transient: true });
+  }
+
+  /** Starts the ttl again if half of it may have gone. */
+  async #confirm(handle: string, ttlMs: number, began: number): Promise<void> {
+    if (now() < began + ttlMs / 2) return;
+    await this.#link.gateways.extend({ handle, ttlMs }).catch((error: unknown) => {
+      // Somebody has found it, or had its handle beforehand.
+      if (!(error instanceof AlreadyCommitted || error instanceof HandleReplaced)) throw error;
+    });
+  }
+
   /** A first detach with rows. */
   async #publish(detach: pb.Detach): Promise<string> {
     this.#checkOpen();
     this.#state = "mayBeFound";
-    const answer = await this.#exchange({ detach }).catch((cause: unknown): undefined => {
-      if (cause instanceof Error) this.#doubt = cause.message;
-    });
+    const began = now();
+    let answer: Answer | undefined;
+    try {
+      answer = await this.#exchange({ detach });
+      if (answer.handle !== undefined) await this.#confirm(answer.handle, detach.ttlMs, began);
+    } catch (error) {
+      if (answer && error instanceof RolledBack) {
+        this.#close("rolledBack", { error });
+        throw error;
+      }
+      answer = undefined;
+      if (error instanceof Error) this.#doubt = error.message;
+    }
     if (!answer || answer.error?.kind === "unknown") {
       this.#close("mayBeFound");
       throw new CommitUnknown(this.#link.token, this.#doubt);
@@ -455,7 +517,11 @@ export class Transaction {
   #check(answer: Answer): Answer {
     const reported = answer.error ?? answer.ended;
     if (!reported) return answer;
-    const error = errorOf(reported);
+    // This client sends no empty key, but a gateway of 0.4 takes a scan's mark for one.
+    const isTooOld = answer.ended?.kind === "invalid" && reported.message.includes("key must not be empty");
+    const error = isTooOld
+      ? new Incompatible("the gateway is too old for this call: upgrade the gateways first")
+      : errorOf(reported);
     if (answer.ended) this.#fail(error);
     throw error;
   }

@@ -25,6 +25,8 @@ const KINDS: Partial<Record<string, string>> = {
 const objects = new Map<string, unknown>();
 const buffers: Buffer[] = [];
 const errors = new Map<unknown, unknown>();
+/** Their work is to count as the one that has done that. */
+const givenUp = new Set<unknown>();
 const blocks = new Map<unknown, { stop: AbortController; resolve: () => void; reject: (error: unknown) => void }>();
 
 const camel = (name: string) => name.replace(/_(.)/g, (_, letter: string) => letter.toUpperCase());
@@ -71,11 +73,13 @@ function block(
 ) {
   const stop = new AbortController();
   const options = { ...rest, signal: stop.signal };
-  const work = (txn: unknown) =>
-    new Promise<void>((resolve, reject) => {
+  const work = async (txn: unknown) => {
+    await new Promise<void>((resolve, reject) => {
       blocks.set(txn, { stop, resolve, reject });
       say({ id, work: txn });
     });
+    if (givenUp.has(txn)) await (txn as lh.Transaction).giveBack();
+  };
   if (call === "snapshot") return db.snapshot(work, options);
   return call === "resume" ? db.resume(handle as string, work, options) : db[call](work, options);
 }
@@ -113,6 +117,10 @@ function perform(id: number, target: unknown, call: string, { cancelAfterMs, ...
       if (options.error === null) own?.resolve();
       else own?.reject(errors.get(options.error));
       return;
+    case "rollback":
+    case "giveBack":
+      if (!options.asWatchdog) givenUp.add(target);
+      return (target as lh.Transaction)[call]();
     case "stall":
       stall(options.forMs as number);
       return (target as lh.Transaction).leaseLost;

@@ -67,6 +67,11 @@ impl App {
         _ = self.requests.send(Request { call: Some(Call::Commit(Empty {})), ..write("seat", buyer) }).await;
     }
 
+    async fn cancel(mut self) {
+        _ = self.requests.send(Request { cancel: true, ..Default::default() }).await;
+        while let Ok(Some(_)) = self.responses.message().await {}
+    }
+
     /// Echoes pings only while it waits here.
     async fn answer(&mut self) -> Kind {
         loop {
@@ -337,7 +342,7 @@ async fn a_resumer_that_waits_for_memory_survives_a_pause_within_its_holds_lease
     let (_process, mut gateway, other, _) = crowded_gateway(&site).await;
     let mut webhook = App::open(&mut gateway, resume(large_hold(&site, "seat", 1, 60, 6).await, 5)).await;
     tokio::time::sleep(Duration::from_secs(9)).await;
-    drop(other);
+    other.cancel().await;
     let answer = webhook.answer().await;
     assert!(matches!(answer, Kind::Resumed(_)), "{answer:?}");
     assert!(matches!(webhook.call(Call::Commit(Empty {})).await, Kind::Committed(_)));
@@ -505,7 +510,9 @@ async fn writes_that_wait_their_turn_hold_up_no_echo() {
                 for _ in 0..4 {
                     waiter.requests.send(write("large", value)).await.unwrap();
                 }
-                waiter.answer().await
+                let answer = waiter.answer().await;
+                waiter.cancel().await;
+                answer
             });
         }
         tokio::time::sleep(Duration::from_secs(4)).await;

@@ -4,8 +4,9 @@ mod client_support;
 
 use client_support::{LEASE, Store, some};
 use leasehold::testing::Step;
-use leasehold::{AbortReason, Client, Error, Lease, Outcome};
+use leasehold::{AbortReason, Client, Error, Lease, Outcome, TxnOptions};
 use leasehold_local::Flow;
+use std::task::{Context, Waker};
 use std::time::{Duration, Instant};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
@@ -78,6 +79,42 @@ async fn a_cut_off_holder_is_warned_and_then_refused() {
     ann.until_lease_lost().await;
     links.heal();
     assert_eq!(ann.commit().await, Err(EXPIRED));
+}
+
+#[tokio::test]
+async fn the_signal_needs_no_timer_when_the_holder_gives_its_locks_up() {
+    let store = Store::small().await;
+    for is_dropped in [false, true] {
+        let mut ann = store.db.begin_with(TxnOptions::default().lease(Duration::from_secs(600))).await.unwrap();
+        ann.lock(["seat"]).await.unwrap();
+        let (mut signal, mut context) = (std::pin::pin!(ann.until_lease_lost()), Context::from_waker(Waker::noop()));
+        assert!(signal.as_mut().poll(&mut context).is_pending());
+        if is_dropped {
+            drop(ann);
+        } else {
+            _ = std::pin::pin!(ann.rollback()).poll(&mut context);
+        }
+        assert!(signal.poll(&mut context).is_ready());
+    }
+}
+
+#[tokio::test]
+async fn an_extension_does_not_count_the_time_that_its_answer_took() {
+    let store = Store::small().await;
+    let (db, links) = store.connect_through_proxies(Client::builder()).await;
+    let mut ann = db.begin().await.unwrap();
+    ann.lock(["seat"]).await.unwrap();
+    let handle = ann.detach(Duration::from_secs(300)).await.unwrap();
+    links.set(Flow::Pass, Flow::Hold);
+    let hold_up = async {
+        tokio::time::sleep(Duration::from_millis(600)).await;
+        links.heal();
+        Instant::now()
+    };
+    // A shorter ttl moves nothing, so the hold has one end throughout.
+    let (told, healed_at) = tokio::join!(db.extend(handle, Duration::from_millis(1)), hold_up);
+    let left = store.db.extend(handle, Duration::from_millis(1)).await.unwrap();
+    assert!(told.unwrap() < left + healed_at.elapsed() + Duration::from_millis(300));
 }
 
 #[tokio::test]

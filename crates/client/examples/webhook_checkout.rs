@@ -15,12 +15,21 @@ pub async fn start_checkout(db: &Client, seat: &str, buyer: &str) -> Result<Hold
     txn.detach(Duration::from_secs(300)).await
 }
 
-/// After an error, answer with a failure, so that the provider sends the webhook again. The hold is still there.
+/// After an error the hold may still be there. Answer with a failure, so that the provider sends the webhook again.
 pub async fn payment_confirmed(db: &Client, reference: &str) -> Result<&'static str, Error> {
-    match async { db.resume(reference.parse()?).await?.commit().await }.await {
+    let handle: HoldHandle = reference.parse()?;
+    let receipt = format!("receipt/{}", handle.txn);
+    let buy = async {
+        let mut txn = db.resume(handle).await?;
+        txn.put(&receipt, "");
+        txn.commit().await
+    };
+    match buy.await {
         Ok(_) => Ok("bought"),
         Err(Error::Committed { .. }) => Ok("handled by another request"),
-        Err(Error::RolledBack(_)) => Ok("too late, so refund the card"),
+        // The hold ended longer ago than the store remembers, so only a row can say how.
+        Err(Error::TooOld) if db.snapshot().await?.get(&receipt).await?.is_some() => Ok("handled by another request"),
+        Err(Error::RolledBack(_) | Error::TooOld) => Ok("too late, so refund the card"),
         Err(error) => Err(error),
     }
 }

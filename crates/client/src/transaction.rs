@@ -11,7 +11,9 @@ use leasehold_coordinator::{Op, Options};
 use leasehold_proto::{Nonce, Order, Txn};
 use std::net::SocketAddr;
 use std::pin::Pin;
+use std::sync::OnceLock;
 use std::time::Duration;
+use tokio::sync::watch;
 
 /// A larger write is held to the limits at once, or those past them could pile up in the inbox.
 const MAX_POSTED_BYTES: usize = 4 << 10;
@@ -91,6 +93,8 @@ impl TxnOptions {
 /// Reads see the committed state at [`Transaction::start_ts`], and the transaction's own writes.
 /// Dropping it rolls it back, or gives back the hold that it has resumed.
 pub struct Transaction {
+    /// For [`Transaction::until_lease_lost`]. It is dropped before the session, which frees the locks.
+    open: OnceLock<watch::Sender<()>>,
     pub(crate) session: Session,
     pub(crate) lock_wait: Duration,
     pub(crate) failures: Failures,
@@ -107,7 +111,7 @@ impl Transaction {
             session.run(Op::StartTs).await?;
         }
         let lock_wait = options.lock_wait.unwrap_or(client.settings().lock_wait);
-        Ok(Transaction { session, lock_wait, failures: Failures::default(), resumed: None })
+        Ok(Transaction { open: OnceLock::new(), session, lock_wait, failures: Failures::default(), resumed: None })
     }
 
     pub(crate) async fn resume(
@@ -375,12 +379,14 @@ impl Transaction {
     ///
     /// This also ends a hold that it has resumed. After an error that hold may only have been given back.
     pub async fn rollback(mut self) -> Result<()> {
+        self.open.take();
         self.session.run(Op::Rollback).await.map(drop)
     }
 
     /// Does what dropping it does, and waits. A hold that it has resumed is then as it was detached, and its handle works
     /// again. Any other transaction is rolled back.
     pub async fn give_back(mut self) -> Result<()> {
+        self.open.take();
         self.session.run(Op::GiveBack).await.map(drop)
     }
 
@@ -425,18 +431,19 @@ impl Transaction {
         matches!(self.lease(), Lease::InDoubt | Lease::Lost)
     }
 
-    /// Completes within 100 ms of [`Transaction::lease_lost`] becoming true, or of the transaction being
-    /// dropped. It borrows nothing, so it can be awaited beside other calls.
+    /// Completes before anybody else can get the locks, short of an operator's abort or this transaction's own commit or detach.
+    /// So it does if the transaction is dropped or rolled back. It borrows nothing, and can be awaited beside other calls.
     pub fn until_lease_lost(&self) -> impl Future<Output = ()> + Send + use<> {
-        let (client, handle) = (self.session.client.clone(), self.session.handle);
+        /// How late a timer may be.
+        const LEAD: Duration = Duration::from_millis(50);
+        /// No timer counts the time for which the machine is suspended.
+        const LOOK: Duration = Duration::from_millis(100);
+        let (probe, mut open) = (self.lease_probe(), self.open.get_or_init(Default::default).subscribe());
         async move {
-            while client
-                .driver(handle)
-                .present_status(handle)
-                .is_some_and(|status| matches!(status.lease, Lease::None | Lease::Held))
-            {
-                tokio::time::sleep(Duration::from_millis(100)).await;
-            }
+            while let left = probe().map_or(LOOK, |left| left.saturating_sub(LEAD))
+                && !left.is_zero()
+                && tokio::time::timeout(left.min(LOOK), open.changed()).await.is_err()
+            {}
         }
     }
 

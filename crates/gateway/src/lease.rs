@@ -71,6 +71,8 @@ struct State {
     reports: u64,
     /// Its resume has been slow, and the application's signs of life have counted meanwhile.
     has_waited: bool,
+    /// Nothing renews it any more, and every report says that it is lost.
+    is_withdrawn: bool,
     txn: Option<Attached>,
 }
 
@@ -111,6 +113,7 @@ impl Lease {
             last_own_ping: zero,
             reports: 0,
             has_waited: false,
+            is_withdrawn: false,
             txn: None,
         };
         let lease = Lease { start: Instant::now(), asked_ping, state: Mutex::new(state) };
@@ -159,11 +162,16 @@ impl Lease {
     /// Takes the echo of a ping of this age. One that is read after the deadline revives nothing.
     pub fn echo(&self, age: Duration) {
         let (mut state, now) = (locked(&self.state), self.start.elapsed());
-        if now < state.deadline() {
+        if now < state.deadline() && !state.is_withdrawn {
             let age = age.saturating_sub(state.interval());
             state.alive = state.alive.max(now.saturating_sub(age));
             state.txn.iter().for_each(|txn| (txn.vouch)(age));
         }
+    }
+
+    /// No report that has been made reaches past [`Lease::until_silent`], which from now on only runs down.
+    pub fn withdraw(&self) {
+        locked(&self.state).is_withdrawn = true;
     }
 
     /// For the stream that `pings` belongs to.
@@ -171,7 +179,7 @@ impl Lease {
         let (since_received, until_silent) = (pings.received_at.elapsed(), self.until_silent());
         let mut state = locked(&self.state);
         let left = state.txn.as_ref().and_then(|txn| (txn.left)()).map_or(until_silent, |it| it.min(until_silent));
-        let good = if left.is_zero() { left } else { since_received + left };
+        let good = if left.is_zero() || state.is_withdrawn { Duration::ZERO } else { since_received + left };
         state.reports += 1;
         let good_ms = good.as_millis().try_into().unwrap_or(u32::MAX);
         api::Lease { received: pings.received, good_ms, serial: state.reports }

@@ -8,9 +8,14 @@
 //! but not hear loses its locks too. HTTP/2's own pings would not do: a proxy answers those.
 //!
 //! The shard's lease counts from the same echo, so the locks last no longer if the gateway dies too.
+//!
+//! Invariant: the locks last for as long as the application has been told, unless it gives them up or hears otherwise.
+//!
+//! A stream that breaks says neither. A NAT that has forgotten the connection resets only the end that speaks next, which is
+//! this one, and a proxy passes that on as a cancellation. So only a message counts as the application's word.
 
 use crate::api::response::Kind;
-use crate::api::{Ping, Request, Response};
+use crate::api::{Ping, Request, Response, request::Call};
 use crate::backlog::{Backlog, Full, Received};
 use crate::lease::{Lease, Pings};
 use crate::observers::Observers;
@@ -44,6 +49,8 @@ impl Outbox {
 pub enum Gone {
     /// It has not answered a ping for a lease.
     Silent,
+    /// It has given its transaction up.
+    Cancelled,
     /// It has left, or the stream is broken.
     Closed,
     /// It has sent more ahead than the gateway can keep.
@@ -61,6 +68,8 @@ pub struct Link<S> {
     lease: Arc<Lease>,
     observers: Observers,
     turns: Turns,
+    /// It has been sent a token, as with every lock, and has not cancelled since.
+    relies_on_lease: bool,
 }
 
 impl<S: Stream<Item = Result<Request, Status>> + Unpin> Link<S> {
@@ -72,7 +81,8 @@ impl<S: Stream<Item = Result<Request, Status>> + Unpin> Link<S> {
         observers: Observers,
         turns: Turns,
     ) -> Self {
-        Link { inbox: Some(inbox), outbox, backlog, pings: Pings::new(), lease, observers, turns }
+        let pings = Pings::new();
+        Link { inbox: Some(inbox), outbox, backlog, pings, lease, observers, turns, relies_on_lease: false }
     }
 
     /// The next request that has a call or writes.
@@ -130,6 +140,10 @@ impl<S: Stream<Item = Result<Request, Status>> + Unpin> Link<S> {
     /// Takes in what the application has sent.
     pub fn receive(&mut self, request: Request) -> Result<(), Gone> {
         self.check()?;
+        if request.cancel {
+            self.relies_on_lease = false;
+            return Err(Gone::Cancelled);
+        }
         self.pings.receive(request.pong).into_iter().for_each(|age| self.lease.echo(age));
         if request.call.is_none() && request.writes.is_empty() {
             return Ok(());
@@ -137,7 +151,38 @@ impl<S: Stream<Item = Result<Request, Status>> + Unpin> Link<S> {
         self.backlog.push(Received { request, echoed: self.pings.echoed }).map_err(|Full| Gone::Flooded)
     }
 
-    fn with_lease(&self, response: Response) -> Response {
+    /// Tells the application that its lease is lost. Returns whether the locks may go now. If not, the stream cannot say
+    /// any more, and they must stay until the application would count as silent.
+    pub async fn withdraw_lease(mut self) -> bool {
+        self.lease.withdraw();
+        let (outbox, mut told_in) = (self.outbox.sender.clone(), None);
+        while self.relies_on_lease && told_in.is_none_or(|ping| self.pings.echoed < ping) {
+            let until_silent = self.lease.until_silent();
+            let Some(inbox) = self.inbox.as_mut().filter(|_| !until_silent.is_zero()) else {
+                return until_silent.is_zero();
+            };
+            tokio::select! {
+                biased;
+                () = sleep(until_silent) => break,
+                Ok(room) = outbox.reserve(), if told_in.is_none() => {
+                    let (number, ping) = self.ping();
+                    room.send(Ok(ping));
+                    told_in = Some(number);
+                }
+                // What it sent just before it broke the stream is still to be read.
+                received = inbox.next() => match received {
+                    Some(Ok(Request { cancel: true, .. } | Request { call: Some(Call::Rollback(_) | Call::GiveBack(_)), .. })) => break,
+                    Some(Ok(request)) => _ = self.pings.receive(request.pong),
+                    Some(Err(_)) => {}
+                    None => self.inbox = None,
+                },
+            }
+        }
+        true
+    }
+
+    fn with_lease(&mut self, response: Response) -> Response {
+        self.relies_on_lease |= !response.token.is_empty();
         Response { lease: Some(self.lease.report(&self.pings)), stream: self.outbox.stream, ..response }
     }
 
@@ -203,6 +248,40 @@ mod tests {
         let backlog = Backlog::new(tokio::sync::Semaphore::new(0).into());
         let (outbox, lease) = (Outbox { sender, stream: 0 }, Lease::new(&Options { lease_ms, ..Options::default() }));
         (Link::new(inbox.into(), outbox, backlog, lease.into(), Observers::default(), turns), (requests, responses))
+    }
+
+    /// Its application has been told of a lock.
+    async fn holding() -> (Link<ReceiverStream<Result<Request, Status>>>, Ends) {
+        let (mut link, mut ends) = link(5_000, Turns::default());
+        link.send(Response { token: "token".into(), ..Response::default() }).await.unwrap();
+        assert!(ends.1.recv().await.unwrap().unwrap().lease.unwrap().good_ms > 0);
+        (link, ends)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_broken_stream_frees_no_lock_unless_its_last_message_gave_that_up() {
+        for cancel in [false, true] {
+            let (link, (requests, responses)) = holding().await;
+            requests.send(Ok(Request { cancel, ..Request::default() })).await.unwrap();
+            drop((requests, responses));
+            assert_eq!(link.withdraw_lease().await, cancel);
+        }
+        assert!(link(5_000, Turns::default()).0.withdraw_lease().await, "it has been told of no lock");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_lease_is_withdrawn_once_the_application_has_heard_that_or_it_has_run_out() {
+        for (echo_after, takes) in [(2, 2), (9, 5)] {
+            let ((link, (requests, mut responses)), start) = (holding().await, Instant::now());
+            tokio::spawn(async move {
+                let Response { kind, lease, .. } = responses.recv().await.unwrap().unwrap();
+                let (Some(Kind::Ping(ping)), 0) = (kind, lease.unwrap().good_ms) else { panic!("it was not told") };
+                sleep(Duration::from_secs(echo_after)).await;
+                _ = requests.send(Ok(Request { pong: ping.number, ..Request::default() })).await;
+            });
+            assert!(link.withdraw_lease().await);
+            assert_eq!(start.elapsed().as_secs(), takes);
+        }
     }
 
     /// A message passes five tasks, as a ping does on its way to the socket.

@@ -36,7 +36,7 @@ const ANNOUNCED_BYTES: usize = 16 << 10;
 
 type Answers = mpsc::Sender<Result<Response, Status>>;
 
-/// Returning cancels the transactions that are still open.
+/// Returning breaks the streams that are still open.
 pub async fn multiplex(
     service: Service,
     caller: Caller,
@@ -50,8 +50,13 @@ pub async fn multiplex(
         if message.len() > MESSAGE_BYTES {
             return Err(Status::invalid_argument(format!("a message of fragments may have {MESSAGE_BYTES} bytes")));
         }
-        let Fragments { fragments, next, pongs } =
+        let Fragments { fragments, next, pongs, cancel } =
             Fragments::decode(message).map_err(|error| Status::internal(error.to_string()))?;
+        if cancel {
+            for lane in std::mem::take(&mut lanes).into_values() {
+                lane.cancel().await;
+            }
+        }
         for (stream, pong) in pongs {
             if let Some(lane) = lanes.get(&stream) {
                 _ = lane.requests.send(Ok(Request { pong, ..Request::default() })).await;
@@ -63,8 +68,10 @@ pub async fn multiplex(
                 lanes
                     .extend(open(&shared, Outbox { sender: answers.clone(), stream }).await.map(|lane| (stream, lane)));
             }
-            if let Some(lane) = lanes.get_mut(&stream)
-                && (cancel || !lane.receive(data, more).await)
+            if cancel && let Some(lane) = lanes.remove(&stream) {
+                lane.cancel().await;
+            } else if let Some(lane) = lanes.get_mut(&stream)
+                && !lane.receive(data, more).await
             {
                 lanes.remove(&stream);
             }
@@ -94,7 +101,7 @@ async fn open(shared: &Arc<(Service, Caller)>, outbox: Outbox) -> Option<Lane> {
         return None;
     }
     let (shared, (requests, inbox)) = (shared.clone(), mpsc::channel(2));
-    let lane = Lane { requests, partial: Vec::new(), room: no_room(shared.0.write_room.clone()) };
+    let lane = Lane { requests, partial: Some(Vec::new()), room: no_room(shared.0.write_room.clone()) };
     tokio::spawn(async move {
         let cancelled = tokio_stream::once(()).map(|()| Err(Status::cancelled("")));
         transact(&shared.0, &shared.1, ReceiverStream::new(inbox).chain(cancelled), outbox).await;
@@ -103,25 +110,32 @@ async fn open(shared: &Arc<(Service, Caller)>, outbox: Outbox) -> Option<Lane> {
     Some(lane)
 }
 
-/// Dropping it cancels its transaction's stream.
+/// Dropping it breaks its transaction's stream.
 struct Lane {
     requests: mpsc::Sender<Result<Request, Status>>,
-    /// The request that is not yet whole.
-    partial: Vec<u8>,
+    /// The request that is not yet whole. `None` once one has been refused: only echoes pass then.
+    partial: Option<Vec<u8>>,
     room: OwnedSemaphorePermit,
 }
 
 impl Lane {
     /// Returns whether its transaction wants more.
     async fn receive(&mut self, data: Bytes, more: bool) -> bool {
-        match self.join(data, more).transpose() {
-            None => !self.requests.is_closed(),
-            Some(request) => request.is_ok() & self.requests.send(request).await.is_ok(),
+        let Some(request) = self.join(data, more).transpose() else { return !self.requests.is_closed() };
+        if request.is_err() {
+            self.partial = None;
+            resize(&mut self.room, 0);
         }
+        self.requests.send(request).await.is_ok()
+    }
+
+    async fn cancel(self) {
+        _ = self.requests.send(Ok(Request { cancel: true, ..Request::default() })).await;
     }
 
     fn join(&mut self, data: Bytes, more: bool) -> Result<Option<Request>, Status> {
-        let bytes = self.partial.len() + data.len();
+        let Some(partial) = &mut self.partial else { return Ok(None) };
+        let bytes = partial.len() + data.len();
         if bytes > MAX_FRAME_BYTES {
             return Err(Status::invalid_argument(format!("a request may have {MAX_FRAME_BYTES} bytes")));
         }
@@ -129,8 +143,8 @@ impl Lane {
             return Err(Status::resource_exhausted(""));
         }
         // A copy, or one key of a long transaction would keep the whole message that it came in.
-        self.partial.extend_from_slice(&data);
-        let whole = (!more).then(|| Encoded(std::mem::take(&mut self.partial).into()));
+        partial.extend_from_slice(&data);
+        let whole = (!more).then(|| Encoded(std::mem::take(partial).into()));
         whole.map(|it| it.decode_within(self.room.semaphore())).transpose().map_err(|status| match status.code() {
             Code::ResourceExhausted => status,
             _ => Status::invalid_argument(status.message()),
@@ -182,7 +196,7 @@ mod tests {
     use tokio::sync::Semaphore;
 
     fn joined(room: &Arc<Semaphore>, encoded: &[u8]) -> Result<Option<Request>, Code> {
-        let mut lane = Lane { requests: mpsc::channel(1).0, partial: Vec::new(), room: no_room(room.clone()) };
+        let mut lane = Lane { requests: mpsc::channel(1).0, partial: Some(Vec::new()), room: no_room(room.clone()) };
         for fragment in encoded.chunks(16 << 10) {
             assert_eq!(lane.join(Bytes::copy_from_slice(fragment), true).map_err(|status| status.code())?, None);
         }

@@ -2,9 +2,9 @@
 //!
 //! Invariant: the application hears that a commit failed only if it can never happen.
 //!
-//! The transaction lives no longer than its stream: returning drops it, which rolls it back or gives its hold back. If the
-//! application falls silent during the commit, nobody here knows which came first, so the answer is
-//! `unknown` and not `ended`.
+//! No call runs once the stream has failed. The transaction is then dropped, which rolls it back or gives its hold back, as
+//! soon as [its application no longer relies on it](crate::link). If the application falls silent during the commit, nobody here
+//! knows which came first, so the answer is `unknown` and not `ended`.
 //!
 //! Invariant: a write or a commit that was sent before its sender could read an earlier call's error ends the
 //! transaction. The order of arrival cannot tell, since the two may cross on the way. So each error goes right behind
@@ -19,6 +19,7 @@ use crate::kept::Kept;
 use crate::lease::Lease;
 use crate::link::{Gone, Link, Outbox};
 use crate::long_lock::LongLock;
+use crate::metrics::Metrics;
 use crate::observers::Observers;
 use crate::scans::Scans;
 use crate::service::Service;
@@ -30,7 +31,7 @@ use leasehold::{AbortReason, Client, Error, Retry, Transaction, TxnOptions};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
-use tokio::time::{sleep_until, timeout, timeout_at};
+use tokio::time::{sleep, sleep_until, timeout, timeout_at};
 use tokio_stream::{Stream, StreamExt};
 use tonic::{Code, Status, Streaming};
 
@@ -113,7 +114,7 @@ async fn run(
     handle.iter().for_each(|handle| observers.audit.resume(handle));
     let resumes = handle.is_some();
     let gone = |why: Gone, lease_ms| match why {
-        Gone::Closed => None,
+        Gone::Cancelled | Gone::Closed => None,
         Gone::Flooded => ended(flooded()),
         Gone::Malformed(why) => ended(Error::Invalid(why).into()),
         Gone::Silent => {
@@ -154,17 +155,18 @@ async fn run(
     // The latest error, and the ping in front of it.
     let mut failed: Option<(api::Error, u64)> = None;
     let (mut retry, mut is_fresh, mut has_written) = (Retry::default(), !resumes, resumes);
-    loop {
+    // It returns where the application has ended the transaction.
+    let last = loop {
         let Received { request, echoed } = match link.next().await {
             Ok(received) => received,
-            Err(why) => return gone(why),
+            Err(why) => break gone(why),
         };
         if let Some((error, _)) = failed.take_if(|&mut (_, ping)| echoed < ping && changes_rows(&request)) {
             let message = format!(
                 "rolled back, since a write or a commit was sent before the ping in front of this error was echoed: {}",
                 error.message
             );
-            return ended(api::Error { message, ..error });
+            break ended(api::Error { message, ..error });
         }
         let (after, is_first) = (request.after, std::mem::take(&mut is_fresh) && request.writes.is_empty());
         has_written |= writes_rows(&request);
@@ -172,8 +174,8 @@ async fn run(
         let call = match link.during(applied).await {
             Ok(Ok(Some(call))) => call,
             Ok(Ok(None)) => continue,
-            Ok(Err(error)) => return ended(error.into()),
-            Err(why) => return gone(why),
+            Ok(Err(error)) => break ended(error.into()),
+            Err(why) => break gone(why),
         };
         let answer = |result: leasehold::Result<Response>| {
             result.unwrap_or_else(|error| {
@@ -197,11 +199,11 @@ async fn run(
             Call::Rerun(call) if is_first => {
                 let sent = match link.during(calls::rerun(&mut txn, call, asked.run_id, &mut retry, &mut kept)).await {
                     Ok(Ok(done)) => link.send(done).await,
-                    Ok(Err(error)) => return ended(calls::advised(db, error, asked.run_id, &retry)),
+                    Ok(Err(error)) => break ended(calls::advised(db, error, asked.run_id, &retry)),
                     Err(why) => Err(why),
                 };
                 if let Err(why) = sent {
-                    return gone(why);
+                    break gone(why);
                 }
             }
             Call::Commit(_) => {
@@ -227,8 +229,8 @@ async fn run(
                 let result = match link.during(calls::execute(db, &mut txn, call, outbox, &mut kept, &mut scans)).await
                 {
                     Ok(result) => result,
-                    Err(_) if may_be_found => return unknown("the stream failed during the detach; look for the hold"),
-                    Err(why) => return gone(why),
+                    Err(_) if may_be_found => break unknown("the stream failed during the detach; look for the hold"),
+                    Err(why) => break gone(why),
                 };
                 let waited = if may_wait { calls::waited(&txn) } else { None };
                 let answer =
@@ -248,11 +250,26 @@ async fn run(
                     }
                 };
                 if let Err(why) = sent {
-                    return gone(why);
+                    break gone(why);
                 }
             }
         }
+    };
+    if !link.withdraw_lease().await {
+        metrics.open.inc();
+        tokio::spawn(keep_locks(txn, kept, lease, metrics.clone()));
     }
+    last
+}
+
+/// For an application that may still rely on them. Its transaction counts as open, and keeps its share of the memory.
+async fn keep_locks(txn: Transaction, _kept: Kept, lease: Arc<Lease>, metrics: Arc<Metrics>) {
+    use leasehold::Lease::{Held, InDoubt};
+    while matches!(txn.lease(), Held | InDoubt) && !lease.until_silent().is_zero() {
+        sleep(lease.until_silent().min(lease.between_pings())).await;
+    }
+    drop(txn);
+    metrics.open.dec();
 }
 
 /// Begins the stream's transaction, or resumes `handle` and gives the answer to that.
@@ -263,6 +280,10 @@ async fn open(
     handle: Option<String>,
     lease: &Lease,
 ) -> leasehold::Result<(Transaction, Option<Response>)> {
+    #[expect(deprecated, reason = "it is refused")]
+    if asked.resume_turn.is_some() {
+        return Err(Error::Invalid("`resume_turn` is gone: end the hold with `Finish`, or upgrade the client".into()));
+    }
     let options = TxnOptions::default().name(&asked.name).lease(Duration::from_millis(asked.lease_ms.into()));
     let options = asked
         .max_hold_ms

@@ -30,6 +30,8 @@ type request struct {
 type block struct {
 	reads
 	ending chan error
+	// The work is to count as the one that has given it up.
+	isGivenUp atomic.Bool
 }
 
 type reads interface {
@@ -37,6 +39,11 @@ type reads interface {
 	BatchGet(context.Context, []string) ([][]byte, error)
 	Scan(context.Context, leasehold.Range) ([]leasehold.Row, error)
 	ScanIter(context.Context, leasehold.Range) iter.Seq2[leasehold.Row, error]
+}
+
+type signal struct {
+	held   context.Context
+	cancel context.CancelFunc
 }
 
 type scan func() (leasehold.Row, error, bool)
@@ -49,7 +56,7 @@ var (
 )
 
 func main() {
-	say(object{"features": []string{"cancel", "cancel_any", "lease_signal", "renewal", "reuse", "stall"}})
+	say(object{"features": []string{"cancel", "cancel_any", "error_values", "lease_signal", "renewal", "reuse", "stall"}})
 	input := json.NewDecoder(os.Stdin)
 	for {
 		var next request
@@ -76,6 +83,9 @@ func keep(value any, err error) (any, error) {
 
 func answer(r request) {
 	ctx := context.Background()
+	if kept, ok := objects.Load(r.With.text("under")); ok {
+		ctx = kept.(signal).held
+	}
 	if r.With.has("cancel_after_ms") {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, r.With.duration("cancel_after_ms"))
@@ -92,7 +102,7 @@ func answer(r request) {
 		fields["kind"], fields["keys"], fields["token"] = own.Kind, toJSON(own.Keys), own.Token
 		fields["holder"], fields["holder_name"] = own.Holder, own.HolderName
 	}
-	if errors.Is(err, context.DeadlineExceeded) {
+	if errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
 		fields["kind"] = "cancelled"
 	} else if errors.Is(err, errApplication) {
 		fields["kind"] = "application"
@@ -113,6 +123,8 @@ func perform(ctx context.Context, r request) (any, error) {
 		return onBlock(ctx, on, r.Call, with)
 	case *leasehold.Watch:
 		return onWatch(ctx, on, r.Call, with)
+	case signal:
+		return nil, context.Cause(on.held)
 	case scan:
 		var rows []leasehold.Row
 		for !with.has("count") || len(rows) < with.number("count") {
@@ -149,10 +161,14 @@ func perform(ctx context.Context, r request) (any, error) {
 
 func onClient(ctx context.Context, db *leasehold.Client, r request) (any, error) {
 	enter := func(inner reads) error {
-		entered := &block{inner, make(chan error)}
+		entered := &block{reads: inner, ending: make(chan error)}
 		name, _ := keep(entered, nil)
 		say(object{"id": r.ID, "work": name})
-		return <-entered.ending
+		err := <-entered.ending
+		if entered.isGivenUp.Load() {
+			inner.(*leasehold.Txn).GiveBack()
+		}
+		return err
 	}
 	with, work := r.With, func(txn *leasehold.Txn) error { return enter(txn) }
 	switch r.Call {
@@ -221,6 +237,8 @@ func onBlock(ctx context.Context, on *block, call string, with args) (any, error
 		}
 		on.ending <- err
 		return nil, nil
+	case "rollback", "give_back":
+		on.isGivenUp.Store(!with.has("as_watchdog"))
 	case "get":
 		return on.Get(ctx, with.key("key"))
 	case "batch_get":
@@ -294,6 +312,9 @@ func onTxn(ctx context.Context, txn *leasehold.Txn, call string, with args) (any
 		defer cancel()
 		<-held.Done()
 		return nil, context.Cause(held)
+	case "keep_signal":
+		held, cancel := txn.WhileHeld(context.Background())
+		return keep(signal{held, cancel}, nil)
 	case "stall":
 		err := freeze(with.duration("for_ms"))
 		return txn.LeaseLost(), err

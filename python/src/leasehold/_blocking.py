@@ -17,6 +17,7 @@ from leasehold import _background, aio, errors
 from leasehold._retry import Retries
 from leasehold._scan import PagedScan
 from leasehold._transaction import Transaction as _Inner
+from leasehold._transaction import worker
 from leasehold._values import Data, Key, Waited, evaluated, scan_of
 from leasehold._watch import Committed
 
@@ -155,7 +156,7 @@ class Transaction:
     def __exit__(
         self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None
     ) -> None:
-        ending = self._inner.__aexit__(kind, error, trace)
+        ending = self._inner._leave(error, worker())
         if error is None:
             _finish(ending, self._inner)
         else:
@@ -190,14 +191,12 @@ class Transaction:
         """Frees the locks, through another gateway if need be. It does not undo a commit.
 
         It also ends a hold that it has resumed. Only that can fail, and then the hold has committed or still may.
+        Unless the thread of the transaction's block calls this or `give_back`, that block fails.
         """
-        # An interrupt can cancel the call before its first step.
-        self._inner._given_up = True
         (_finish if self._inner._link.resumed else _clean_up)(self._inner.rollback(), self._inner)
 
     def give_back(self) -> None:
         """Leaves a hold that it has resumed as it was detached. Any other transaction is rolled back."""
-        self._inner._given_up = True
         _clean_up(self._inner.give_back(), self._inner)
 
     def scan_iter(

@@ -209,10 +209,15 @@ class Gateways:
         return answer
 
     async def extend(self, handle: str, ttl_ms: int) -> float:
-        answer = await self.ask("ExtendHold", pb.ExtendHoldRequest(handle=handle, ttl_ms=ttl_ms), pb.HoldExtended)
-        if answer.HasField("error"):
-            raise errors._from_message(answer.error)
-        return answer.left_ms / 1000
+        """Gives the seconds that are sure to be left. If they are under half of the answer's, it asks once more."""
+        for is_last in False, True:
+            began = now()
+            answer = await self.ask("ExtendHold", pb.ExtendHoldRequest(handle=handle, ttl_ms=ttl_ms), pb.HoldExtended)
+            if answer.HasField("error"):
+                raise errors._from_message(answer.error)
+            if (left := began + answer.left_ms / 1000 - now()) > (0 if is_last else answer.left_ms / 2000):
+                return left
+        raise errors.Unavailable("the gateway's answers take longer than the hold has left")
 
     async def finish(self, request: pb.FinishRequest) -> pb.Response:
         return await self.ask("Finish", request, pb.Response, _FINISH_PATIENCE)

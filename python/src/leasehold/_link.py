@@ -39,7 +39,7 @@ class Link:
     @property
     def lease_lost(self) -> bool:
         stream = self._stream
-        return self._answered and (stream is None or now() >= stream.good_until)
+        return self._answered and (stream is None or stream.lease_lost)
 
     async def exchange(self, requests: list[pb.Request]) -> list[pb.Response]:
         """Gives the messages of the answer. Raises only if the stream broke, which ends the transaction."""

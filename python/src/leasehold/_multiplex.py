@@ -4,6 +4,9 @@ Invariant: a stream carries under 1 MiB, which is all that a proxy may allow, fo
 gateway to go on in.
 
 Invariant: an echo leaves in the round of the event loop that brought its ping. It waits for no request and no move.
+
+Invariant: its last message gives up all its transactions, once their leases count as lost. A gateway keeps the locks of
+a stream that only breaks.
 """
 
 import asyncio
@@ -17,7 +20,7 @@ from leasehold import errors
 from leasehold._mailbox import Mailbox
 from leasehold._stream import Stream, Stuck, now
 from leasehold._successor import NAME_HEADER, Search
-from leasehold._wire import Call
+from leasehold._wire import Call, Farewell
 from leasehold.v1 import gateway_pb2 as pb
 
 if TYPE_CHECKING:
@@ -36,6 +39,7 @@ class Multiplex:
         self.channel, self.loop, self._mailbox = channel, asyncio.get_running_loop(), Mailbox.here()
         self.is_sealed = False
         """It takes no more streams, and ends with its last."""
+        self.farewell = Farewell(pb.Fragments(cancel=True))
         self._streams: dict[int, Stream] = {}
         self._numbers = itertools.count(1)
         self._turns = collections.OrderedDict[Stream, None]()
@@ -117,6 +121,8 @@ class Multiplex:
                 total += size + _FRAMING_BYTES
                 if has_more:
                     self._turns[stream] = None
+            if not self._carried:
+                self._call.part_with(self.farewell)
             self._call.write(message)
             self._unwritten += 1
             self._carried += total
@@ -135,6 +141,7 @@ class Multiplex:
         self._write()
         if successor and self._call:
             successor.read_ahead()
+            successor.part_with(self.farewell)
             self._call.write(pb.Fragments(next=successor.headers[NAME_HEADER]), is_last=True)
         self._next, self._search, self._carried = successor, None, 0 if successor else -math.inf
         self._write()

@@ -66,6 +66,10 @@ class Stream:
         """The answer to every further call."""
 
     @property
+    def lease_lost(self) -> bool:
+        return now() >= self.good_until or self._multiplex.farewell.is_said
+
+    @property
     def interval(self) -> float:
         """The longest time between the gateway's pings."""
         return min(self._lease / 5, 1)

@@ -2,8 +2,10 @@
 
 Invariant: from when a commit is sent until its outcome is known, every error is `CommitUnknown`.
 
-Invariant: a block ends well only if the transaction has committed or detached, or the application has given it up.
+Invariant: a block ends well only if the transaction has committed or detached, or its own code has given it up.
 However it ends, the transaction is no longer open.
+
+Invariant: no handle is given for a hold that may have run out while the answer was on its way.
 
 No commit or detach that changes anything is sent without a token, with which any gateway can `Finish` it.
 """
@@ -13,7 +15,9 @@ import contextlib
 import copy
 import enum
 import operator
-from collections.abc import AsyncIterator, Callable, Iterable, Mapping
+import threading
+import weakref
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Mapping
 from types import TracebackType
 from typing import Self, TypeVar
 
@@ -21,6 +25,7 @@ from leasehold import _order, errors
 from leasehold._gateways import Gateways
 from leasehold._link import Link
 from leasehold._scan import PagedScan
+from leasehold._stream import now
 from leasehold._values import (
     Data,
     Expect,
@@ -42,6 +47,8 @@ from leasehold._values import (
 from leasehold.v1 import gateway_pb2 as pb
 
 _CHUNK_BYTES = 1 << 20
+_NO_SCAN = 2**32 - 1
+"""A gateway that would drop the rows to publish fails at the mark that closes this."""
 
 _Item = TypeVar("_Item")
 
@@ -59,10 +66,25 @@ def _in_parts(items: Iterable[_Item], size_of: Callable[[_Item], int]) -> list[l
     return parts
 
 
+def worker() -> object:
+    """The caller's task, or else its thread."""
+    with contextlib.suppress(RuntimeError):
+        if task := asyncio.current_task():
+            return weakref.ref(task)
+    return threading.current_thread()
+
+
 def _check(answer: pb.Response) -> pb.Response:
     if answer.HasField("error") or answer.HasField("ended"):
-        raise errors._from_message(answer.error if answer.HasField("error") else answer.ended)
+        raise errors._from_message(answer.error) if answer.HasField("error") else _ending(answer)
     return answer
+
+
+def _ending(answer: pb.Response) -> errors.Error:
+    """This client sends no empty key, but a gateway of 0.4 takes a scan's mark for one."""
+    if answer.ended.kind == "invalid" and "key must not be empty" in answer.ended.message:
+        return errors.Incompatible("the gateway is too old for this call: upgrade the gateways first")
+    return errors._from_message(answer.ended)
 
 
 class _State(enum.Enum):
@@ -98,8 +120,8 @@ class Transaction:
         self._committing = asyncio.Lock()
         self._doomed = False
         """Another thread has given a call up, and the loop may not have heard yet."""
-        self._given_up = False
-        """The application has asked to roll it back or give it back."""
+        self._given_up_by: set[object] = set()
+        """The tasks and threads that have asked to roll it back or give it back."""
         self._failure: errors.Error | None = None
         """While it is open, why it cannot commit. Afterwards, why its commit failed."""
         self._commit_ts: int | None = None
@@ -112,10 +134,7 @@ class Transaction:
     async def __aexit__(
         self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None
     ) -> None:
-        if error is not None:
-            await self._give_back()
-        elif self._state in _UNKNOWN or not (self._state is _State.DETACHED or self._given_up):
-            await self.commit()
+        await self._leave(error, worker())
 
     async def get(self, key: Data) -> bytes | None:
         """Reads without a lock."""
@@ -220,18 +239,30 @@ class Transaction:
         """
         self._check_open()
         request = pb.Request(detach=pb.Detach(ttl_ms=milliseconds(ttl), publish=published_of(publish)))
-        if request.detach.publish and not self._link.resumed:
-            return await self._publish(request)
+        if request.detach.publish:
+            self._mark(pb.ScanMark(id=_NO_SCAN))
+            if not self._link.resumed:
+                return await self._publish(request)
         if self._wrote:
             # If the answer is lost, only a token can free the rows.
             await self.token()
         self._link.gateways.before_close.add(self._lose_handle)
         try:
+            began = now()
             try:
                 answer = (await self._call(request))[0]
                 self._check_open()
             except errors.Unavailable as error:
                 answer = await self._finish_detach(error)
+            try:
+                await self._confirm(answer.handle, request.detach.ttl_ms, began)
+            except errors.Error as error:
+                self._fail(error)
+                self._lose_handle()
+                raise
+            if not self._link.resumed:
+                # A rollback that crossed the answer ends a first hold.
+                self._check_open()
         except asyncio.CancelledError:
             self._lose_handle()
             raise
@@ -274,12 +305,39 @@ class Transaction:
             self._check_open()
         return self._commit_ts
 
-    async def rollback(self) -> None:
+    def rollback(self) -> Coroutine[None, None, None]:
         """Frees the locks, through another gateway if need be. It does not undo a commit.
 
         It also ends a hold that it has resumed. Only that can fail, and then the hold has committed or still may.
+        Unless the task of the transaction's block calls this or `give_back`, that block fails.
         """
-        self._given_up = True
+        self._given_up_by.add(worker())
+        return self._roll_back()
+
+    def give_back(self) -> Coroutine[None, None, None]:
+        """Leaves a hold that it has resumed as it was detached, so that its handle works again.
+
+        Any other transaction is rolled back. It never fails, and does not undo a commit.
+        """
+        self._given_up_by.add(worker())
+        return self._give_back()
+
+    async def _leave(self, error: BaseException | None, by: object) -> None:
+        """The end of its block."""
+        if error is not None:
+            await self._give_back()
+        elif self._state is _State.DETACHED:
+            pass
+        elif not self._given_up_by or self._state is _State.COMMITTED or self._state in _UNKNOWN:
+            await self.commit()
+        elif by not in self._given_up_by:
+            # The other may not have got that far.
+            await self._give_back()
+            if self._link.resumed:
+                raise errors.Unavailable("another thread or task has given the hold up, but it may still be there")
+            raise errors.RolledBack("another thread or task has rolled the transaction back", transient=False)
+
+    async def _roll_back(self) -> None:
         if self._link.resumed is None:
             return await self._give_back()
         if self._state is _State.COMMITTED:
@@ -289,14 +347,6 @@ class Transaction:
         if not (self._state is _State.OPEN and await self._end("rollback")):
             await self._finish_rollback()
         self._link.resumed = None
-
-    async def give_back(self) -> None:
-        """Leaves a hold that it has resumed as it was detached, so that its handle works again.
-
-        Any other transaction is rolled back. It never fails, and does not undo a commit.
-        """
-        self._given_up = True
-        await self._give_back()
 
     async def _give_back(self) -> None:
         if self._state is _State.OPEN:
@@ -356,8 +406,13 @@ class Transaction:
         self._link.gateways.check_open()
         self._state, self._has_published = _State.MAY_BE_FOUND, True
         try:
-            answer = (await self._exchange(request))[0]
+            began, answer = now(), (await self._exchange(request))[0]
+            if answer.HasField("handle"):
+                await self._confirm(answer.handle, request.detach.ttl_ms, began)
         except BaseException as error:
+            if self._link.is_decided and isinstance(error, errors.RolledBack):
+                self._close(_State.ROLLED_BACK, copy.copy(error))
+                raise
             self._close(_State.MAY_BE_FOUND)
             if isinstance(error, errors.Error):
                 self._doubt = str(error)
@@ -373,10 +428,25 @@ class Transaction:
         else:
             self._state, self._has_published = _State.OPEN, False
             if answer.HasField("ended"):
-                self._fail(errors._from_message(answer.ended))
-            if self._given_up:
+                self._fail(_ending(answer))
+            if self._given_up_by:
                 await self._give_back()
         return _check(answer).handle
+
+    async def _confirm(self, handle: str, ttl_ms: int, began: float) -> None:
+        """Starts the ttl again if half of it may have gone."""
+        if now() < began + ttl_ms / 2000:
+            return
+        self._busy = True
+        try:
+            # Somebody has found it, or had its handle beforehand.
+            with contextlib.suppress(errors.AlreadyCommitted, errors.HandleReplaced):
+                await self._link.gateways.extend(handle, ttl_ms)
+        except errors.RolledBack:
+            self._link.is_decided = True
+            raise
+        finally:
+            self._busy = False
 
     async def _finish_detach(self, error: errors.Unavailable) -> pb.Response:
         """Only a resumer knows the new handle without the answer."""
@@ -479,7 +549,7 @@ class Transaction:
         self._link.gateways.enter()
         answers = await self._exchange(request)
         if answers[-1].HasField("ended"):
-            self._fail(errors._from_message(answers[-1].ended))
+            self._fail(_ending(answers[-1]))
         _check(answers[-1])
         return answers
 

@@ -9,10 +9,13 @@ Invariant: the owner gets no object of gRPC's. One that it kept would keep gRPC 
 """
 
 import asyncio
+import atexit
 import collections
 import contextlib
+import dataclasses
 import functools
 import math
+import queue
 import sys
 import weakref
 from collections.abc import AsyncIterator, Callable, Coroutine
@@ -21,12 +24,23 @@ from typing import Any, Generic, TypeVar
 import grpc
 from google.protobuf.message import Message
 
-from leasehold import _background, _process
+from leasehold import _background, _process, errors
 from leasehold._mailbox import Mailbox
 
 Answer = TypeVar("Answer", bound=Message)
 State = grpc.ChannelConnectivity
 _T = TypeVar("_T")
+_PARTING_SECONDS = 1.0
+"""How long a call that is cancelled waits for the gateway to take its farewell."""
+
+
+@dataclasses.dataclass
+class Farewell:
+    """What a call sends last, whoever cancels it and even as Python exits."""
+
+    message: Message
+    is_said: bool = False
+    """Set before it leaves."""
 
 
 class Wire:
@@ -69,8 +83,8 @@ class Wire:
     async def close(self) -> None:
         async def close() -> None:
             tasks = [carrier.task for carrier in self.carriers]
-            for task in tasks:
-                task.cancel()
+            for carrier in self.carriers:
+                carrier.cancel()
             channel, self.channel = self.channel, None
             await asyncio.gather(*tasks, return_exceptions=True)
             if channel:
@@ -131,6 +145,9 @@ class Call(Generic[Answer]):
 
     def write(self, message: Message, is_last: bool = False) -> None:
         self._wire.post(self._carrier.write, message.SerializeToString(), is_last)
+
+    def part_with(self, farewell: Farewell) -> None:
+        self._wire.post(self._carrier.part_with, farewell)
 
     def listen(self, on_message: Callable[[Answer], None]) -> None:
         """Gives it every message from now on, as soon as that comes."""
@@ -215,14 +232,19 @@ class _Carrier:
         self._wanted, self._is_wanted = 0.0, asyncio.Event()
         self._outbox = asyncio.Queue[bytes | None]()
         self._error: grpc.aio.AioRpcError | None = None
+        self._farewell: Farewell | None = None
+        self._parting: asyncio.TimerHandle | None = None
 
     def start(self, name: str, kind: type[Message], body: bytes | None, seconds: float | None, headers: Any) -> None:
         def end(task: asyncio.Task[bool]) -> None:
             self._wire.carriers.discard(self)
+            _with_farewells.discard(self)
             self._wire.streams -= seconds is None
             self._tell(Call._end, not task.cancelled() and task.result(), self._error)
             self._outbox.put_nowait(None)
             self._reader = None
+            if self._parting:
+                self._parting.cancel()
 
         self._wire.carriers.add(self)
         self._wire.streams += seconds is None
@@ -239,11 +261,24 @@ class _Carrier:
             self._reader, self._wanted = reader, messages
             self._is_wanted.set()
 
+    def part_with(self, farewell: Farewell) -> None:
+        if self in self._wire.carriers:
+            self._farewell = farewell
+            _with_farewells.add(self)
+
     def cancel(self) -> None:
-        self.task.cancel()
+        """gRPC drops what a cancelled call has not yet sent. So one with a farewell ends at once only for its owner."""
+        if self._farewell is None or self.task.done():
+            self.task.cancel()
+        elif self._parting is None:
+            self._farewell.is_said = True
+            self._parting = self._wire.loop.call_later(_PARTING_SECONDS, self.task.cancel)
+            self.write(self._farewell.message.SerializeToString(), is_last=True)
+            if call := self._call():
+                self._owner.put(Call._end, call, False, None)
 
     def _tell(self, news: Callable[..., None], *arguments: object) -> None:
-        if (call := self._call()) and not self._owner.put(news, call, *arguments):
+        if not self._parting and (call := self._call()) and not self._owner.put(news, call, *arguments):
             self.cancel()
 
     async def _bodies(self) -> AsyncIterator[bytes]:
@@ -278,3 +313,32 @@ class _Carrier:
                 self._error = grpc.aio.AioRpcError(error.code(), nothing, nothing, error.details(), None)
         call.cancel()
         return False
+
+
+_with_farewells: set[_Carrier] = set()
+"""Only the client's thread changes it."""
+
+
+class _Exit:
+    """Says the farewells when it is dropped. That follows the last `atexit` handler, which may still commit."""
+
+    _is_due = False
+
+    def note(self) -> None:
+        self._is_due = True
+
+    def __del__(self) -> None:
+        def part() -> None:
+            for carrier in _with_farewells:
+                carrier.cancel()
+            tasks = [carrier.task for carrier in _with_farewells]
+            asyncio.gather(*tasks, return_exceptions=True).add_done_callback(parted.put)
+
+        if self._is_due and _with_farewells and not _process.is_forked():
+            parted: queue.SimpleQueue[object] = queue.SimpleQueue()
+            with contextlib.suppress(errors.Invalid, queue.Empty):
+                _background.loop().call_soon_threadsafe(part)
+                parted.get(timeout=2 * _PARTING_SECONDS)
+
+
+atexit.register(_Exit().note)

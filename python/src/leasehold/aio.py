@@ -11,6 +11,7 @@ from leasehold import errors
 from leasehold._gateways import Gateways, endpoints_of
 from leasehold._retry import Retries
 from leasehold._snapshot import At, NamedSnapshot, OpenSnapshots, Snapshot, snapshot_of
+from leasehold._stream import now
 from leasehold._transaction import Transaction
 from leasehold._values import Data, FoundHold, Outcome, add_of, delete_of, encode, milliseconds, put_of, scan_of
 from leasehold._watch import Watch, subscription_of
@@ -139,14 +140,17 @@ class Client:
     async def extend(self, handle: str, ttl: float) -> float:
         """Keeps a detached transaction for at least `ttl` seconds from now, at most a day, under the same handle.
 
-        Gives the seconds that it has left. Those are well under `ttl` only if its `max_hold` ends sooner.
+        Gives the seconds that are sure to be left. Those are well under `ttl` only if its `max_hold` ends sooner, or
+        answers are slow.
         """
         return await self._gateways.extend(handle, milliseconds(ttl))
 
     async def find_hold(self, key: Data) -> FoundHold | None:
         """The open hold that publishes the key. After its end, or once it has withdrawn the row, `None`."""
+        began = now()
         found = await self._gateways.ask("FindHold", pb.FindHoldRequest(key=encode(key)), pb.FoundHold, check=_check)
-        return FoundHold(found.value, found.left_ms / 1000, found.handle) if found.HasField("value") else None
+        left = max(began + found.left_ms / 1000 - now(), 0.0)
+        return FoundHold(found.value, left, found.handle) if found.HasField("value") else None
 
     async def available(self, key: Data) -> int:
         """What a new transaction could `take` from a counter now: its value, less all that is reserved."""

@@ -48,11 +48,13 @@ impl Extending {
         self.answer = Some(response);
     }
 
-    /// Ends with the time that the hold has left.
+    /// Ends with the time that the hold is sure to have left.
     pub fn advance(&mut self, txn: &mut Transaction, world: &mut World) -> Advance<Micros> {
         match self.answer.take() {
             Some(Response::Extended { left_ms }) if self.is_cut_short(world) || self.was_held_up(world, left_ms) => {}
-            Some(Response::Extended { left_ms }) => return Ok(Progress::Done(left_ms.saturating_mul(MS))),
+            Some(Response::Extended { left_ms }) => {
+                return Ok(Progress::Done(left_ms.saturating_mul(MS).saturating_sub(world.now() - self.sent_at)));
+            }
             Some(Response::Decided(Verdict::RolledBack { reason, .. })) => return Err(Error::hold_ended(reason)),
             // The reply has brought a fresh reading.
             Some(Response::Stale) | None => {}

@@ -7,7 +7,7 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class Request(_message.Message):
-    __slots__ = ("options", "pong", "writes", "get", "scan", "lock", "start_ts", "token", "commit", "rollback", "detach", "resume", "held", "take", "give_back", "rerun", "unlock", "snapshot", "keep", "next_page", "after")
+    __slots__ = ("options", "pong", "writes", "get", "scan", "lock", "start_ts", "token", "commit", "rollback", "detach", "resume", "held", "take", "give_back", "rerun", "unlock", "snapshot", "keep", "next_page", "after", "cancel")
     OPTIONS_FIELD_NUMBER: _ClassVar[int]
     PONG_FIELD_NUMBER: _ClassVar[int]
     WRITES_FIELD_NUMBER: _ClassVar[int]
@@ -29,6 +29,7 @@ class Request(_message.Message):
     KEEP_FIELD_NUMBER: _ClassVar[int]
     NEXT_PAGE_FIELD_NUMBER: _ClassVar[int]
     AFTER_FIELD_NUMBER: _ClassVar[int]
+    CANCEL_FIELD_NUMBER: _ClassVar[int]
     options: Options
     pong: int
     writes: _containers.RepeatedCompositeFieldContainer[Write]
@@ -50,14 +51,15 @@ class Request(_message.Message):
     keep: Keep
     next_page: int
     after: int
-    def __init__(self, options: _Optional[_Union[Options, _Mapping]] = ..., pong: _Optional[int] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., get: _Optional[_Union[Get, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., lock: _Optional[_Union[Lock, _Mapping]] = ..., start_ts: _Optional[_Union[Empty, _Mapping]] = ..., token: _Optional[_Union[Empty, _Mapping]] = ..., commit: _Optional[_Union[Empty, _Mapping]] = ..., rollback: _Optional[_Union[Empty, _Mapping]] = ..., detach: _Optional[_Union[Detach, _Mapping]] = ..., resume: _Optional[str] = ..., held: _Optional[_Union[Held, _Mapping]] = ..., take: _Optional[_Union[Take, _Mapping]] = ..., give_back: _Optional[_Union[Empty, _Mapping]] = ..., rerun: _Optional[_Union[Rerun, _Mapping]] = ..., unlock: _Optional[_Union[Unlock, _Mapping]] = ..., snapshot: _Optional[_Union[Snapshot, _Mapping]] = ..., keep: _Optional[_Union[Keep, _Mapping]] = ..., next_page: _Optional[int] = ..., after: _Optional[int] = ...) -> None: ...
+    cancel: bool
+    def __init__(self, options: _Optional[_Union[Options, _Mapping]] = ..., pong: _Optional[int] = ..., writes: _Optional[_Iterable[_Union[Write, _Mapping]]] = ..., get: _Optional[_Union[Get, _Mapping]] = ..., scan: _Optional[_Union[Scan, _Mapping]] = ..., lock: _Optional[_Union[Lock, _Mapping]] = ..., start_ts: _Optional[_Union[Empty, _Mapping]] = ..., token: _Optional[_Union[Empty, _Mapping]] = ..., commit: _Optional[_Union[Empty, _Mapping]] = ..., rollback: _Optional[_Union[Empty, _Mapping]] = ..., detach: _Optional[_Union[Detach, _Mapping]] = ..., resume: _Optional[str] = ..., held: _Optional[_Union[Held, _Mapping]] = ..., take: _Optional[_Union[Take, _Mapping]] = ..., give_back: _Optional[_Union[Empty, _Mapping]] = ..., rerun: _Optional[_Union[Rerun, _Mapping]] = ..., unlock: _Optional[_Union[Unlock, _Mapping]] = ..., snapshot: _Optional[_Union[Snapshot, _Mapping]] = ..., keep: _Optional[_Union[Keep, _Mapping]] = ..., next_page: _Optional[int] = ..., after: _Optional[int] = ..., cancel: bool = ...) -> None: ...
 
 class Empty(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
 
 class Fragments(_message.Message):
-    __slots__ = ("fragments", "next", "pongs")
+    __slots__ = ("fragments", "next", "pongs", "cancel")
     class PongsEntry(_message.Message):
         __slots__ = ("key", "value")
         KEY_FIELD_NUMBER: _ClassVar[int]
@@ -68,10 +70,12 @@ class Fragments(_message.Message):
     FRAGMENTS_FIELD_NUMBER: _ClassVar[int]
     NEXT_FIELD_NUMBER: _ClassVar[int]
     PONGS_FIELD_NUMBER: _ClassVar[int]
+    CANCEL_FIELD_NUMBER: _ClassVar[int]
     fragments: _containers.RepeatedCompositeFieldContainer[Fragment]
     next: str
     pongs: _containers.ScalarMap[int, int]
-    def __init__(self, fragments: _Optional[_Iterable[_Union[Fragment, _Mapping]]] = ..., next: _Optional[str] = ..., pongs: _Optional[_Mapping[int, int]] = ...) -> None: ...
+    cancel: bool
+    def __init__(self, fragments: _Optional[_Iterable[_Union[Fragment, _Mapping]]] = ..., next: _Optional[str] = ..., pongs: _Optional[_Mapping[int, int]] = ..., cancel: bool = ...) -> None: ...
 
 class Fragment(_message.Message):
     __slots__ = ("stream", "data", "more", "cancel")
@@ -174,7 +178,7 @@ class FinishRequest(_message.Message):
     def __init__(self, token: _Optional[str] = ..., commit: _Optional[_Union[Empty, _Mapping]] = ..., rollback: _Optional[_Union[Empty, _Mapping]] = ..., give_back: _Optional[_Union[Empty, _Mapping]] = ..., detach: _Optional[_Union[Empty, _Mapping]] = ..., resumed: _Optional[_Union[Resumed, _Mapping]] = ...) -> None: ...
 
 class Options(_message.Message):
-    __slots__ = ("name", "lease_ms", "pinned", "commit_despite_errors", "ping_ms", "max_hold_ms", "lock_wait_ms", "run_id", "attempt", "member", "serializable", "traceparent")
+    __slots__ = ("name", "lease_ms", "pinned", "commit_despite_errors", "ping_ms", "max_hold_ms", "lock_wait_ms", "run_id", "attempt", "member", "resume_turn", "serializable", "traceparent")
     NAME_FIELD_NUMBER: _ClassVar[int]
     LEASE_MS_FIELD_NUMBER: _ClassVar[int]
     PINNED_FIELD_NUMBER: _ClassVar[int]
@@ -185,6 +189,7 @@ class Options(_message.Message):
     RUN_ID_FIELD_NUMBER: _ClassVar[int]
     ATTEMPT_FIELD_NUMBER: _ClassVar[int]
     MEMBER_FIELD_NUMBER: _ClassVar[int]
+    RESUME_TURN_FIELD_NUMBER: _ClassVar[int]
     SERIALIZABLE_FIELD_NUMBER: _ClassVar[int]
     TRACEPARENT_FIELD_NUMBER: _ClassVar[int]
     name: str
@@ -197,9 +202,10 @@ class Options(_message.Message):
     run_id: int
     attempt: int
     member: Member
+    resume_turn: int
     serializable: bool
     traceparent: str
-    def __init__(self, name: _Optional[str] = ..., lease_ms: _Optional[int] = ..., pinned: bool = ..., commit_despite_errors: bool = ..., ping_ms: _Optional[int] = ..., max_hold_ms: _Optional[int] = ..., lock_wait_ms: _Optional[int] = ..., run_id: _Optional[int] = ..., attempt: _Optional[int] = ..., member: _Optional[_Union[Member, _Mapping]] = ..., serializable: bool = ..., traceparent: _Optional[str] = ...) -> None: ...
+    def __init__(self, name: _Optional[str] = ..., lease_ms: _Optional[int] = ..., pinned: bool = ..., commit_despite_errors: bool = ..., ping_ms: _Optional[int] = ..., max_hold_ms: _Optional[int] = ..., lock_wait_ms: _Optional[int] = ..., run_id: _Optional[int] = ..., attempt: _Optional[int] = ..., member: _Optional[_Union[Member, _Mapping]] = ..., resume_turn: _Optional[int] = ..., serializable: bool = ..., traceparent: _Optional[str] = ...) -> None: ...
 
 class Member(_message.Message):
     __slots__ = ("group", "number")

@@ -1,6 +1,5 @@
 package leasehold;
 
-import io.grpc.MethodDescriptor;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -13,19 +12,16 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiFunction;
-import java.util.function.Function;
 import leasehold.LeaseholdException.Cancelled;
 import leasehold.LeaseholdException.Invalid;
 import leasehold.LeaseholdException.TooOld;
 import leasehold.v1.Available;
 import leasehold.v1.DropSnapshotRequest;
-import leasehold.v1.ExtendHoldRequest;
 import leasehold.v1.FindHoldRequest;
 import leasehold.v1.GatewayGrpc;
 import leasehold.v1.GetAvailableRequest;
 import leasehold.v1.GetOutcomeRequest;
 import leasehold.v1.Held;
-import leasehold.v1.HoldExtended;
 import leasehold.v1.NamedSnapshots;
 import leasehold.v1.Request;
 import leasehold.v1.Rerun;
@@ -48,7 +44,7 @@ public final class Client implements AutoCloseable {
     }
 
     /**
-     * An open hold, and what it publishes under a key. No time is left if only a resumer keeps it. The handle works for as
+     * An open hold, and what it publishes under a key. No time is left if only a resumer keeps it, or it may have run out on the answer's way. The handle works for as
      * long as the one that the detach gave, but is spelled differently.
      */
     public record FoundHold(Bytes value, Duration left, String handle) {}
@@ -213,32 +209,24 @@ public final class Client implements AutoCloseable {
 
     /** Keeps a detached transaction for at least so long from now, under the same handle. Gives the time that it has left. */
     public Duration extend(String handle, Duration ttl) {
-        var request = ExtendHoldRequest.newBuilder().setHandle(handle).setTtlMs(Checks.millis32("a ttl", ttl, 0));
-        var extended = ask(GatewayGrpc.getExtendHoldMethod(), request.build(), HoldExtended::getError);
-        return Duration.ofMillis(extended.getLeftMs());
+        return Duration.ofMillis(calls.extend(handle, Checks.millis32("a ttl", ttl, 0)));
     }
 
     /** The open hold that publishes a key. */
     public Optional<FoundHold> findHold(Bytes key) {
         var request = FindHoldRequest.newBuilder().setKey(Checks.key(key)).build();
-        var found = ask(GatewayGrpc.getFindHoldMethod(), request, answer -> answer.getError());
+        Moment began = Moment.now();
+        var found = calls.ask(GatewayGrpc.getFindHoldMethod(), request, answer -> answer.getError());
         if (!found.hasValue()) return Optional.empty();
-        return Optional.of(
-                new FoundHold(new Bytes(found.getValue()), Duration.ofMillis(found.getLeftMs()), found.getHandle()));
+        Duration left = Duration.ofMillis(Math.max(began.plus(found.getLeftMs()).leftMs(), 0));
+        return Optional.of(new FoundHold(new Bytes(found.getValue()), left, found.getHandle()));
     }
 
     /** What a new transaction could take from a counter now: its value, less all that is reserved. */
     public long available(Bytes key) {
         var request = GetAvailableRequest.newBuilder().setKey(Checks.key(key)).build();
-        return ask(GatewayGrpc.getGetAvailableMethod(), request, Available::getError)
+        return calls.ask(GatewayGrpc.getGetAvailableMethod(), request, Available::getError)
                 .getAmount();
-    }
-
-    /** For the answers that carry their own error. */
-    private <Q, A> A ask(MethodDescriptor<Q, A> method, Q request, Function<A, leasehold.v1.Error> errorIn) {
-        return calls.ask(method, request, calls.timeoutMs, answer -> {
-            if (!errorIn.apply(answer).getKind().isEmpty()) throw LeaseholdException.of(errorIn.apply(answer));
-        });
     }
 
     /** Reads the latest committed value. Gives {@code null} if there is no such row. */

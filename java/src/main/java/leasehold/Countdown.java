@@ -76,6 +76,14 @@ final class Countdown {
         }
     }
 
+    void awaitDespiteInterrupt(Future<?> future) {
+        try {
+            if (!future.isDone()) despiteInterrupt(() -> await(future));
+        } catch (Cancelled e) {
+            // The thread stays interrupted.
+        }
+    }
+
     private static Cancelled cancelled() {
         Thread.currentThread().interrupt();
         return new Cancelled();

@@ -2,6 +2,7 @@ package leasehold;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToIntFunction;
 import leasehold.LeaseholdException.Unavailable;
@@ -27,9 +28,11 @@ final class Link {
 
     final Pool pool;
     final leasehold.v1.Options options;
+    final LeaseSignal signal = new LeaseSignal();
     private volatile int nextAttempt;
     private volatile Stream stream;
     private volatile boolean wasAnswered;
+    private volatile boolean isGivenUp;
     private volatile boolean isClosed;
 
     Link(Pool pool, leasehold.v1.Options options, int firstAttempt) {
@@ -44,14 +47,43 @@ final class Link {
 
     /** Unbounded until the transaction may have a lock. */
     long leaseLeftMs() {
-        return wasAnswered ? stream.leaseLeftMs() : Connection.MAX_LEASE_MS;
+        if (isGivenUp) return 0;
+        return wasAnswered ? stream.leaseLeftMs() - LeaseSignal.LEAD_MS : Connection.MAX_LEASE_MS;
+    }
+
+    CompletableFuture<Void> whenLeaseLost() {
+        var listener = signal.listen();
+        follow(listener);
+        return listener;
+    }
+
+    /** No timer counts the time for which the machine is suspended. */
+    private void follow(CompletableFuture<Void> listener) {
+        long leftMs = leaseLeftMs();
+        if (listener.isDone()) return;
+        if (leftMs > 0) Threads.after(Math.min(leftMs, Countdown.TICK_MS), () -> follow(listener));
+        else if (review().isDone()) Threads.after(Countdown.TICK_MS, () -> follow(listener));
+    }
+
+    /** Fires the signal if the lease is lost or in doubt. A commit or a handle is no loss. */
+    private CompletableFuture<Void> review() {
+        boolean isLost = leaseLeftMs() <= 0 && (isGivenUp || !stream.hasEndedWell());
+        return isLost ? signal.fire() : LeaseSignal.NOBODY_TO_TELL;
+    }
+
+    /** No message that frees the locks may leave before this has completed. */
+    CompletableFuture<Void> giveUp() {
+        isGivenUp = true;
+        return review();
     }
 
     /** Breaks the stream, for good. */
     void close() {
         if (isClosed) return;
         isClosed = true;
-        if (stream != null) stream.cancel();
+        isGivenUp = true;
+        Stream open = stream;
+        if (open != null) pool.closeAfter(open.cancel());
     }
 
     static Error refusalOf(Response answer) {
@@ -74,8 +106,8 @@ final class Link {
         long leftMs = pool.timeoutMs;
         boolean mayRedial = true;
         for (int others = pool.size() - 1, attempt = nextAttempt; ; others--) {
-            stream = new Stream(pool.acquire());
-            if (isClosed) stream.cancel();
+            stream = new Stream(pool.acquire(), this::review);
+            if (isClosed) pool.closeAfter(stream.cancel());
             boolean wasUsed = stream.at.wasHeard();
             long began = System.nanoTime();
             int share = others > 0 ? 2 : 1;

@@ -6,14 +6,20 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import leasehold.LeaseholdException.Cancelled;
 import leasehold.LeaseholdException.Invalid;
 import leasehold.LeaseholdException.Overloaded;
 import leasehold.LeaseholdException.Unavailable;
+import leasehold.v1.ExtendHoldRequest;
+import leasehold.v1.GatewayGrpc;
+import leasehold.v1.HoldExtended;
 
 /**
  * The connections to a client's gateways. It uses one gateway until that fails, and then the next.
@@ -39,6 +45,9 @@ final class Pool {
     private final List<Connection> connections = new CopyOnWriteArrayList<>();
     /** By their latest failures. */
     private final Set<Endpoint> setUpWrongly = new HashSet<>();
+
+    /** The ends of streams that may be telling their gateways to free their locks. */
+    private final Set<CompletableFuture<Void>> partings = ConcurrentHashMap.newKeySet();
 
     private int current;
     private boolean isClosed;
@@ -171,7 +180,14 @@ final class Pool {
         connections.forEach(Connection::closeIfRevoked);
     }
 
+    @SuppressWarnings({"FutureReturnValueIgnored", "CollectionUndefinedEquality"})
+    void closeAfter(CompletableFuture<Void> parting) {
+        if (!parting.isDone() && partings.add(parting)) parting.thenRun(() -> partings.remove(parting));
+    }
+
     void close() {
+        var limit = new Countdown(LeaseSignal.PATIENCE_MS + Stream.PARTING_MS);
+        partings.forEach(limit::awaitDespiteInterrupt);
         lock.lock();
         try {
             isClosed = true;
@@ -179,6 +195,27 @@ final class Pool {
         } finally {
             lock.unlock();
         }
+    }
+
+    /** Gives the time that is sure to be left. If that is under half of the answer's, it asks once more. */
+    long extend(String handle, int ttlMs) {
+        var request =
+                ExtendHoldRequest.newBuilder().setHandle(handle).setTtlMs(ttlMs).build();
+        for (boolean isLast : new boolean[] {false, true}) {
+            Moment began = Moment.now();
+            long saidMs = ask(GatewayGrpc.getExtendHoldMethod(), request, HoldExtended::getError)
+                    .getLeftMs();
+            long leftMs = began.plus(saidMs).leftMs();
+            if (leftMs > (isLast ? 0 : saidMs / 2)) return leftMs;
+        }
+        throw new Unavailable("the gateway's answers take longer than the hold has left");
+    }
+
+    /** For the answers that carry their own error. */
+    <Q, A> A ask(MethodDescriptor<Q, A> method, Q request, Function<A, leasehold.v1.Error> errorIn) {
+        return ask(method, request, timeoutMs, answer -> {
+            if (!errorIn.apply(answer).getKind().isEmpty()) throw LeaseholdException.of(errorIn.apply(answer));
+        });
     }
 
     <Q, A> A ask(MethodDescriptor<Q, A> method, Q request) {

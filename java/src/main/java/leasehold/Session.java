@@ -1,7 +1,9 @@
 package leasehold;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
@@ -12,6 +14,8 @@ import leasehold.LeaseholdException.AlreadyCommitted;
 import leasehold.LeaseholdException.Cancelled;
 import leasehold.LeaseholdException.CommitUnknown;
 import leasehold.LeaseholdException.Detached;
+import leasehold.LeaseholdException.HandleReplaced;
+import leasehold.LeaseholdException.Incompatible;
 import leasehold.LeaseholdException.Invalid;
 import leasehold.LeaseholdException.RolledBack;
 import leasehold.LeaseholdException.Unavailable;
@@ -23,6 +27,7 @@ import leasehold.v1.GatewayGrpc;
 import leasehold.v1.Request;
 import leasehold.v1.Response;
 import leasehold.v1.Resumed;
+import leasehold.v1.ScanMark;
 import leasehold.v1.Waited;
 import leasehold.v1.Write;
 
@@ -31,6 +36,8 @@ import leasehold.v1.Write;
  *
  * <p>Invariant: from when a commit is sent until its outcome is known, every failure is {@link CommitUnknown}. So {@link
  * Cancelled} means that the transaction has not committed.
+ *
+ * <p>Invariant: no handle is given for a hold that may have run out while the answer was on its way.
  *
  * <p>Invariant: no commit or detach that changes anything is sent without a token, with which any gateway can finish it.
  */
@@ -42,6 +49,9 @@ final class Session {
     private static final Semaphore LATE_ROLLBACKS = new Semaphore(64);
 
     private static final long GRACE_MS = 1000;
+    /** A gateway that would drop the rows to publish fails at this. */
+    private static final Write NO_SCAN =
+            Write.newBuilder().setScan(ScanMark.newBuilder().setId(-1)).build();
 
     /** A transaction is open until it is committed or given up, even if it has failed. */
     private enum State {
@@ -60,7 +70,8 @@ final class Session {
     private List<Write> writes = new ArrayList<>();
     private boolean hasWritten;
     private boolean isBusy;
-    private boolean isGivenUp;
+    /** The threads that have rolled it back or closed it. */
+    private final Set<Thread> givenUpBy = new HashSet<>();
     /** A gateway has said that it has ended, so nothing is left to roll back. */
     private boolean isDecided;
     /** Why no gateway could tell what became of its commit. */
@@ -147,7 +158,9 @@ final class Session {
         return alone(() -> {
             if (token.isEmpty()) ask(Request.newBuilder().setToken(EMPTY));
             checkWanted();
+            if (detach.getPublishCount() > 0) writes.add(NO_SCAN);
             if (detach.getPublishCount() > 0 && resumed == null) return publish(detach);
+            Moment began = Moment.now();
             Response answer;
             try {
                 answer = exchange(Request.newBuilder().setDetach(detach));
@@ -157,6 +170,12 @@ final class Session {
                 if (answer == null) throw e;
             }
             check(answer);
+            try {
+                confirm(answer.getHandle(), detach.getTtlMs(), began);
+            } catch (LeaseholdException e) {
+                fail(e);
+                throw e;
+            }
             // A rollback that crossed the answer ends a first hold.
             if (state != State.OPEN && resumed == null) checkOpen();
             close(State.DETACHED, null);
@@ -166,10 +185,15 @@ final class Session {
 
     private String publish(Detach detach) {
         state = State.MAY_BE_FOUND;
+        Moment began = Moment.now();
         Response answer;
         try {
             answer = exchange(Request.newBuilder().setDetach(detach));
             if (answer.getError().getKind().equals("unknown")) check(answer);
+            if (answer.hasHandle()) confirm(answer.getHandle(), detach.getTtlMs(), began);
+        } catch (RolledBack e) {
+            close(State.ROLLED_BACK, e);
+            throw e;
         } catch (LeaseholdException e) {
             doubt = " (" + e.getMessage() + ")";
             close(State.MAY_BE_FOUND, null);
@@ -179,9 +203,19 @@ final class Session {
             close(State.DETACHED, null);
         } else {
             state = State.OPEN;
-            if (isGivenUp) giveBack();
+            if (!givenUpBy.isEmpty()) giveBack();
         }
         return check(answer).getHandle();
+    }
+
+    /** Starts the ttl again if half of it may have gone. */
+    private void confirm(String handle, int ttlMs, Moment began) {
+        if (began.plus(ttlMs / 2).leftMs() > 0) return;
+        try {
+            unlocked(() -> link.pool.extend(handle, ttlMs));
+        } catch (AlreadyCommitted | HandleReplaced e) {
+            // Somebody has found it, or had its handle beforehand.
+        }
     }
 
     private Response lateHandleOr(Response otherwise) {
@@ -193,9 +227,14 @@ final class Session {
         }
     }
 
-    /** Ends well only if the transaction has committed or detached, or the application has given it up. */
+    /** Ends well only if the transaction has committed or detached, or the work itself has given it up. */
     void complete() {
-        if (locked(() -> isUnknown() || (state != State.DETACHED && !isGivenUp))) commit();
+        boolean mustCommit = locked(() -> {
+            if (state != State.ROLLED_BACK || givenUpBy.isEmpty()) return state != State.DETACHED;
+            if (givenUpBy.contains(Thread.currentThread())) return false;
+            throw new RolledBack("another thread has rolled the transaction back");
+        });
+        if (mustCommit) commit();
     }
 
     /** Throws what its work's failure must give way to, lest that pass for a rollback or invite a retry. */
@@ -279,7 +318,7 @@ final class Session {
 
     void rollBack() {
         locked(() -> {
-            isGivenUp = true;
+            givenUpBy.add(Thread.currentThread());
             if (resumed != null) endHold();
             else giveBack();
             return null;
@@ -289,7 +328,7 @@ final class Session {
     /** Unlike a rollback, it waits for another thread's commit. */
     void leave() {
         locked(() -> {
-            isGivenUp = true;
+            givenUpBy.add(Thread.currentThread());
             giveBack();
             awaitCommit();
             return null;
@@ -334,12 +373,22 @@ final class Session {
         boolean mayAsk = !isBusy && failure == null && !token.isEmpty() && !isDecided;
         state = State.ROLLED_BACK;
         failure = null;
+        signalFirst();
         Response answer = mayAsk ? hastily(() -> link.exchange(List.of(), request, hasteMs())) : null;
         boolean isDone = answer != null && answer.hasDone();
         isDecided |= isDone;
         link.close();
         onEnd.accept(this);
         return isDone;
+    }
+
+    private void signalFirst() {
+        CompletableFuture<Void> told = link.giveUp();
+        if (!told.isDone())
+            unlocked(() -> {
+                new Countdown(LeaseSignal.PATIENCE_MS).awaitDespiteInterrupt(told);
+                return null;
+            });
     }
 
     /** How long a rollback waits for its own gateway, and then for the others. */
@@ -350,6 +399,7 @@ final class Session {
     /** What a call gets, or has got unheard. It goes on for a moment after an interrupt. */
     private Response finish(FinishRequest.Builder call) {
         FinishRequest request = naming(call);
+        signalFirst();
         try {
             return unlocked(() -> finishWithin(request, link.pool.timeoutMs));
         } catch (Cancelled e) {
@@ -398,19 +448,24 @@ final class Session {
             throw e;
         } catch (RuntimeException | VirtualMachineError e) {
             // The writes are gone, so it must not commit without them.
-            fail(new RolledBack("a call has failed with " + e));
+            String why = "a call has failed with " + e;
+            fail(resumed == null ? new RolledBack(why) : new Unavailable(why + ", but the hold may still be there"));
             throw e;
         }
         if (!answer.getToken().isEmpty()) token = answer.getToken();
         if (answer.hasResumed()) resumed = answer.getResumed();
         waited = answer.hasWaited() ? answer.getWaited() : null;
-        isDecided |= answer.hasEnded();
+        // A gateway that has had no room for a message hears no more of its stream, and keeps the locks.
+        isDecided |= answer.hasEnded() && !answer.getEnded().getKind().equals("overloaded");
         return answer;
     }
 
     private Response check(Response answer) {
         if (!answer.hasError() && !answer.hasEnded()) return answer;
         LeaseholdException refusal = LeaseholdException.of(Link.refusalOf(answer));
+        // This client sends no empty key, but a gateway of 0.4 takes a scan's mark for one.
+        if (refusal instanceof Invalid && answer.getEnded().getMessage().contains("key must not be empty"))
+            refusal = new Incompatible("the gateway is too old for this call: upgrade the gateways first");
         if (answer.hasEnded()) fail(refusal);
         throw refusal;
     }
@@ -450,12 +505,13 @@ final class Session {
     /** Waits for a commit that is under way. */
     void awaitCommit(Countdown limit) {
         CompletableFuture<Void> other = committing;
-        if (other != null) orNull(() -> Countdown.despiteInterrupt(() -> limit.await(other)));
+        if (other != null) limit.awaitDespiteInterrupt(other);
     }
 
     private void close(State ended, LeaseholdException why) {
         state = ended;
         failure = why;
+        if (ended == State.COMMITTED || ended == State.DETACHED) link.signal.callOff();
         link.close();
         onEnd.accept(this);
     }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import leasehold.v1.GatewayGrpc;
 import leasehold.v1.Lease;
 import leasehold.v1.Request;
@@ -22,12 +23,8 @@ import leasehold.v1.Response;
  * report that has waited in a socket through a pause proves nothing new.
  */
 final class Stream extends ClientCall.Listener<Response> {
-    /** By both clocks, since only the wall clock counts suspended time. A step of that can only make a lease look shorter. */
-    private record Moment(long nanos, long wallMs) {
-        Moment plus(long ms) {
-            return new Moment(nanos + TimeUnit.MILLISECONDS.toNanos(ms), wallMs + ms);
-        }
-    }
+    /** For the gateway to take the word that it is cancelled. gRPC drops what a cancelled call has not yet sent. */
+    static final long PARTING_MS = 1000;
 
     /** The last message of an answer, with the rows of all. Or else why the stream broke. */
     record Answer(Response message, Status status) {}
@@ -36,6 +33,11 @@ final class Stream extends ClientCall.Listener<Response> {
     static final Answer CANCELLED = new Answer(null, Status.CANCELLED.withDescription("by the client"));
 
     final Connection at;
+    /** Is called after each change of the lease. The gateway learns of that only once its result has completed. */
+    private final Supplier<CompletableFuture<Void>> signal;
+
+    private final CompletableFuture<Void> released = new CompletableFuture<>();
+    private volatile boolean hasEndedWell;
     private volatile Moment goodUntil;
     private volatile Long heardAt;
 
@@ -47,21 +49,28 @@ final class Stream extends ClientCall.Listener<Response> {
     private final List<leasehold.v1.Row> rows = new ArrayList<>();
     private long forgotten;
     private long serial;
+    /** A call has left that may be answered with a token. */
+    private boolean mayHold;
+
     private CompletableFuture<Answer> waiting;
     /** The answer to every further call. */
     private Answer last;
 
     /** It releases the connection when it ends. */
-    Stream(Connection at) {
+    Stream(Connection at, Supplier<CompletableFuture<Void>> signal) {
         this.at = at;
+        this.signal = signal;
     }
 
     /** For how long the locks are proven to last. */
     long leaseLeftMs() {
         Moment end = goodUntil;
-        if (end == null) return 0;
-        return Math.min(
-                TimeUnit.NANOSECONDS.toMillis(end.nanos - System.nanoTime()), end.wallMs - System.currentTimeMillis());
+        return end == null ? 0 : end.leftMs();
+    }
+
+    /** With a commit or a handle. */
+    boolean hasEndedWell() {
+        return hasEndedWell;
     }
 
     /** In {@code System.nanoTime}, or {@code null} if never. */
@@ -81,14 +90,16 @@ final class Stream extends ClientCall.Listener<Response> {
                 heard = latest;
                 limit = new Countdown(patienceMs);
             } else if (limit.leftMs() <= 0 && answer.complete(SILENCE)) {
-                cancel();
+                at.loop.execute(() -> end(CANCELLED));
             }
         }
         return answer.join();
     }
 
-    void cancel() {
+    /** Completes when it needs its connection no more. */
+    CompletableFuture<Void> cancel() {
         at.loop.execute(() -> end(CANCELLED));
+        return released;
     }
 
     private void send(List<Request> messages, CompletableFuture<Answer> answer) {
@@ -113,7 +124,13 @@ final class Stream extends ClientCall.Listener<Response> {
     }
 
     private void depart(Request message) {
-        departures.add(new Moment(System.nanoTime(), System.currentTimeMillis()));
+        if (last != null) return;
+        mayHold |= message.hasLock()
+                || message.hasTake()
+                || message.hasToken()
+                || message.hasResume()
+                || message.hasRerun();
+        departures.add(Moment.now());
         call.sendMessage(message);
     }
 
@@ -131,9 +148,9 @@ final class Stream extends ClientCall.Listener<Response> {
         switch (message.getKindCase()) {
             case KIND_NOT_SET -> {}
             case PING ->
-                depart(Request.newBuilder()
+                afterSignal(() -> depart(Request.newBuilder()
                         .setPong(message.getPing().getNumber())
-                        .build());
+                        .build()));
             case ENDED, COMMITTED, HANDLE -> end(new Answer(message, null));
             default -> {
                 if (message.getRows().getMore()) rows.addAll(message.getRows().getRowsList());
@@ -153,15 +170,41 @@ final class Stream extends ClientCall.Listener<Response> {
     @Override
     public void onClose(Status status, Metadata trailers) {
         call = null;
-        end(new Answer(null, status));
+        if (last != null) release();
+        else end(new Answer(null, status));
     }
 
+    /** A gateway keeps the locks of a stream that only breaks. */
     private void end(Answer end) {
         if (last != null) return;
         last = end;
+        hasEndedWell = end.message() != null && !end.message().hasEnded();
         goodUntil = null;
         outbox.clear();
         answer(end);
+        afterSignal(mayHold && end.message() == null ? this::part : this::release);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void afterSignal(Runnable next) {
+        CompletableFuture<Void> told = signal.get();
+        if (told.isDone()) next.run();
+        else told.thenRunAsync(next, at.loop);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored")
+    private void part() {
+        if (call == null) {
+            release();
+            return;
+        }
+        call.sendMessage(Request.newBuilder().setCancel(true).build());
+        call.halfClose();
+        at.loop.schedule(this::release, PARTING_MS, TimeUnit.MILLISECONDS);
+    }
+
+    private void release() {
+        if (!released.complete(null)) return;
         if (call != null) call.cancel("the transaction has ended", null);
         at.release();
     }

@@ -139,19 +139,12 @@ public final class Transaction extends Reader {
         return session.leaseLeftMs() <= 0;
     }
 
-    /** Completes once {@link #leaseLost} is true. It is cancelled if you end the transaction first. */
+    /**
+     * Completes before anybody else can get the locks, short of an operator's abort: if the lease is lost or in doubt, or
+     * the transaction fails or is given up. It is cancelled once the transaction has committed or detached.
+     */
     public CompletableFuture<Void> whenLeaseLost() {
-        var signal = new CompletableFuture<Void>();
-        followLease(signal);
-        return signal;
-    }
-
-    private void followLease(CompletableFuture<Void> signal) {
-        long leftMs = session.leaseLeftMs();
-        if (signal.isDone()) return;
-        if (leftMs > 0) Threads.after(Math.min(leftMs, Countdown.TICK_MS), () -> followLease(signal));
-        else if (session.isOpen()) Threads.BACKGROUND.execute(() -> signal.complete(null));
-        else Threads.BACKGROUND.execute(() -> signal.cancel(false));
+        return session.link.whenLeaseLost();
     }
 
     /** How long the last call stood in line, and for whom, if it did. */
@@ -206,7 +199,8 @@ public final class Transaction extends Reader {
 
     /**
      * Frees the locks. It does not undo a commit. Unlike {@link #close} it also ends a hold that it has resumed. Only that
-     * can fail, and then the hold has committed or still may.
+     * can fail, and then the hold has committed or still may. If only another thread than the work's calls it, {@link
+     * Client#run} fails.
      */
     public void rollback() {
         session.rollBack();

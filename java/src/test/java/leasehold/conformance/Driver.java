@@ -45,11 +45,26 @@ public final class Driver {
         final CompletableFuture<Exception> ending = new CompletableFuture<>();
         /** An application would then not go on to commit. */
         volatile boolean isEndedByWork;
+        /** The work is to count as the one that has done that. */
+        volatile boolean isGivenUpByWork;
         /** Nor would it take a rollback for the end of such a hold. */
         volatile boolean mayBeFound;
 
         Block(Reader reader) {
             this.reader = reader;
+        }
+    }
+
+    /** As in docs/java.md. */
+    private static final class Signal {
+        volatile LeaseholdException failure;
+
+        @SuppressWarnings("FutureReturnValueIgnored")
+        Signal(Transaction txn) {
+            var lost = txn.nextHandle().isPresent()
+                    ? new LeaseholdException.Unavailable("the lease is lost")
+                    : new LeaseholdException.Expired("the lease is lost");
+            txn.whenLeaseLost().thenRun(() -> failure = lost);
         }
     }
 
@@ -132,6 +147,10 @@ public final class Driver {
         if (on instanceof Client db) return onClient(id, db, call, with);
         if (on instanceof Block block) return onBlock(block, call, with);
         if (on instanceof Watch watch) return onWatch(watch, call, with);
+        if (on instanceof Signal signal) {
+            if (signal.failure != null) throw signal.failure;
+            return null;
+        }
         if (on instanceof Scan scan) {
             List<Row> rows = new ArrayList<>();
             while ((!with.has("count") || rows.size() < with.number("count")) && scan.hasNext()) rows.add(scan.next());
@@ -168,6 +187,7 @@ public final class Driver {
         Block block = new Block(reader);
         say(id, "work", keep(block));
         if (block.ending.get() != null) throw block.ending.get();
+        if (block.isGivenUpByWork) reader.close();
         return block;
     }
 
@@ -296,6 +316,7 @@ public final class Driver {
                 txn.whenLeaseLost().get();
                 throw new LeaseholdException.Expired("the lease is lost");
             }
+            case "keep_signal" -> keep(new Signal(txn));
             case "stall" -> {
                 // Every thread stops, as for the garbage collector.
                 String script = "kill -STOP $PPID; sleep " + with.number("for_ms") / 1000.0 + "; kill -CONT $PPID";
@@ -322,7 +343,10 @@ public final class Driver {
     }
 
     private static void tell(Block block, Transaction txn, String call, Arguments with) {
-        if (call.equals("rollback") || call.equals("give_back")) block.isEndedByWork = true;
+        if ((call.equals("rollback") || call.equals("give_back")) && !with.has("as_watchdog")) {
+            block.isEndedByWork = true;
+            block.isGivenUpByWork = true;
+        }
         switch (call) {
             case "put" -> {
                 if (with.has("ttl_ms")) txn.put(with.key("key"), with.key("value"), with.duration("ttl_ms"));
