@@ -45,7 +45,10 @@ def a_lease_does_not_count_from_before_a_slow_dial(w: World) -> None:
         time.sleep(5.5)
         way.heal()
         assert locking.result() == [None]
-        assert not txn.lease_lost()
+        # A keep-alive session's first report comes a little later.
+        for _ in range(10):
+            assert not txn.lease_lost()
+            time.sleep(0.05)
 
 
 @case()

@@ -120,7 +120,9 @@ export class Session {
         else if (stream) stream.detouredAt = now();
       }
     });
-    echo(0n);
+    // A lease counts from this message too, so it must not wait for a dial.
+    if (connection === this.own && !connection.works) call.on("metadata", () => echo(0n));
+    else echo(0n);
     return call;
   }
 }

@@ -164,6 +164,9 @@ class Session:
             # The gateway has just been revoked, which ends the members too.
             return
         call.listen(receive)
+        # A lease counts from this message too, so it must not wait for a dial.
+        if not is_detour and not channel.is_connected:
+            await call.taken()
         echo(pb.GroupEcho(group=self.group))
         if is_detour and await call.taken():
             # A gateway that has only stood still answers on both connections.
