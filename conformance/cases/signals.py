@@ -134,6 +134,22 @@ def a_commit_or_a_detach_that_waits_is_no_loss(w: World, call: str) -> None:
     tries(lambda: w.driver.call(signal, "check"), "cancelled")
 
 
+@case()
+def run_does_not_repeat_work_that_stops_at_its_max_hold(w: World) -> None:
+    def work(txn: Transaction) -> None:
+        txn.lock([w.key])
+        attempts.append(txn)
+        txn.call("await_lease_lost")
+
+    w.needs("lease_signal")
+    db = w.client(max_hold_ms=1000, lease_ms=LONG_MS)
+    for _ in range(3):
+        attempts = list[Transaction]()
+        with fails("expired", transient=False):
+            db.run(work, attempts=2)
+        assert len(attempts) <= 1, "the payment is repeated"
+
+
 @case(by_work=[False, True])
 def work_succeeds_after_a_rollback_only_if_that_was_its_own(w: World, by_work: bool) -> None:
     attempts = list[Transaction]()

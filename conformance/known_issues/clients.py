@@ -2,7 +2,7 @@
 
 import time
 
-from harness.remote import Transaction, fails, tries
+from harness.remote import tries
 from harness.world import LONG_MS, World
 from known_issues import open_bug, should
 
@@ -14,22 +14,6 @@ def a_commit_of_many_small_rows_keeps_its_lease_on_a_narrow_link(w: World) -> No
     txn.lock([w.key])
     txn.put_all([(f"{w.key}{number}", "." * 1000) for number in range(1000)])
     should(tries(txn.commit, "expired", "unavailable", "unknown"), "its echoes wait behind its rows")
-
-
-@open_bug("go")
-def run_does_not_repeat_work_that_stops_at_its_max_hold(w: World) -> None:
-    def work(txn: Transaction) -> None:
-        attempts.append(txn)
-        txn.lock([w.key])
-        txn.call("await_lease_lost")
-
-    db = w.client(max_hold_ms=1000)
-    # It is a race, which a stall can let the gateway win.
-    for _ in range(20):
-        attempts = list[Transaction]()
-        with fails("expired"):
-            db.run(work, attempts=2)
-        should(len(attempts) == 1, "the payment is repeated")
 
 
 @open_bug("go", "java", slow=True)

@@ -114,6 +114,9 @@ func (c *Client) Run(ctx context.Context, work Work, options ...Option) error {
 			token = ""
 			return work(txn)
 		})
+		if errors.Is(err, ErrExpired) && txn.link.hasUsedMaxHold() {
+			return final(err)
+		}
 		own, ok := errors.AsType[*Error](err)
 		if !ok || !own.Transient || failures >= job.attempts {
 			return err

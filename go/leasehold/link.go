@@ -33,6 +33,7 @@ type link struct {
 	mu                    sync.Mutex
 	stream                *stream
 	wasAnswered, isClosed bool
+	firstLockAt           time.Time
 	// The contexts of WhileHeld, and what decides their end and its cause.
 	listeners                          map[context.Context]context.CancelCauseFunc
 	isGivenUp, isResumer, isCommitting bool
@@ -42,7 +43,12 @@ type link struct {
 func (l *link) exchange(ctx context.Context, messages []*pb.Request, patience time.Duration) (answer *pb.Response, err error) {
 	l.mu.Lock()
 	open := l.stream
-	l.isCommitting = l.isCommitting || isCommit(messages[len(messages)-1])
+	switch messages[len(messages)-1].Call.(type) {
+	case *pb.Request_Commit:
+		l.isCommitting = true
+	case *pb.Request_Lock, *pb.Request_Take:
+		l.firstLockAt = cmp.Or(l.firstLockAt, time.Now())
+	}
 	l.mu.Unlock()
 	if open != nil {
 		answer, _, err = l.send(open, messages, patience, patience)
@@ -54,11 +60,6 @@ func (l *link) exchange(ctx context.Context, messages []*pb.Request, patience ti
 	l.mu.Unlock()
 	l.review()
 	return answer, err
-}
-
-func isCommit(message *pb.Request) bool {
-	_, ok := message.Call.(*pb.Request_Commit)
-	return ok
 }
 
 // begin makes the first call. Until that is answered the application has seen nothing, so another gateway can start

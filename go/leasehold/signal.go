@@ -74,6 +74,13 @@ func (l *link) review() time.Duration {
 	return left
 }
 
+// hasUsedMaxHold says whether the signal may have come for MaxHold. It comes too early for the verdict to name that.
+func (l *link) hasUsedMaxHold() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.job.maxHoldMs != nil && !l.firstLockAt.IsZero() && time.Since(l.firstLockAt)+2*lead >= duration(*l.job.maxHoldMs)
+}
+
 // giveUp must come before every message that frees the locks.
 func (l *link) giveUp() {
 	l.mu.Lock()

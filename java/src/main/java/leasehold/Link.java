@@ -31,6 +31,7 @@ final class Link {
     final LeaseSignal signal = new LeaseSignal();
     private volatile int nextAttempt;
     private volatile Stream stream;
+    private volatile Moment firstLockAt;
     private volatile boolean wasAnswered;
     private volatile boolean isGivenUp;
     private volatile boolean isClosed;
@@ -71,6 +72,14 @@ final class Link {
         return isLost ? signal.fire() : LeaseSignal.NOBODY_TO_TELL;
     }
 
+    /** Whether the signal may have come for the longest hold. It comes too early for the verdict to name that. */
+    boolean hasUsedMaxHold() {
+        Moment since = firstLockAt;
+        return options.hasMaxHoldMs()
+                && since != null
+                && -since.leftMs() + 2 * LeaseSignal.LEAD_MS >= options.getMaxHoldMs();
+    }
+
     /** No message that frees the locks may leave before this has completed. */
     CompletableFuture<Void> giveUp() {
         isGivenUp = true;
@@ -92,6 +101,7 @@ final class Link {
 
     /** Sends a call with the buffered writes. It fails only if the stream has, which ends the transaction. */
     Response exchange(List<Write> writes, Request.Builder call, long patienceMs) {
+        if (firstLockAt == null && (call.hasLock() || call.hasTake())) firstLockAt = Moment.now();
         List<Request> messages = messagesOf(writes, call);
         Response answer = stream == null ? begin(messages) : take(stream.exchange(messages, patienceMs, patienceMs));
         wasAnswered = true;

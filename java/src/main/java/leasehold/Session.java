@@ -14,6 +14,7 @@ import leasehold.LeaseholdException.AlreadyCommitted;
 import leasehold.LeaseholdException.Cancelled;
 import leasehold.LeaseholdException.CommitUnknown;
 import leasehold.LeaseholdException.Detached;
+import leasehold.LeaseholdException.Expired;
 import leasehold.LeaseholdException.HandleReplaced;
 import leasehold.LeaseholdException.Incompatible;
 import leasehold.LeaseholdException.Invalid;
@@ -245,6 +246,7 @@ final class Session {
             throw unknown;
         }
         if (ofWork instanceof LeaseholdException own && (commitTs != 0 || state == State.DETACHED)) throw own.asFinal();
+        if (ofWork instanceof Expired own && link.hasUsedMaxHold()) throw own.asFinal();
     }
 
     long commit() {
