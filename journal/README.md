@@ -166,6 +166,7 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 - [bulk-loads](bulk-loads.md): A bulk load commits packed rows, with no lookups.
 - [restoring-in-parallel](restoring-in-parallel.md): A restore runs on all nodes, and keeps its progress in a row.
 - [restore-record](restore-record.md): A restore is one record in the meta group.
+- [withdrawals](withdrawals.md): The end of a published row names the key's last real write, so that a restore can tell it from a refund.
 - [timestamps-with-their-cluster](timestamps-with-their-cluster.md): A restored cluster takes a timestamp only together with its cluster.
 
 ## Clients and the gateway

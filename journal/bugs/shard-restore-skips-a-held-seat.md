@@ -6,7 +6,7 @@
 
 **Cause.** The restore took a published row for an application's in three places: in the list of rows that the shard already has, in a read of the keys that were locked, and in its search for deletions since its start.
 
-**Fix.** The first two are now decided by a lock that expects no row, for which a published one is absent. For the third, the deletion of a published row [names the key's last real write](../withdrawals.md). The backup's own published rows are left out.
+**Fix.** The first two are now decided by a lock that expects no row, for which a published one is absent. For the third, the deletion of a published row [names the key's last real write](../withdrawals.md).
 
 **Cost.** A lost row that is in a basket waits for it, and after a minute the restore fails and names the row. `--shard` without `--overwrite` needs format 9. The rest is in the design's entry.
 

@@ -3,7 +3,7 @@
 mod backup_support;
 mod cli_support;
 
-use backup_support::{Gate, exit_code, wait_for_a_waiter, wait_out_the_history};
+use backup_support::{Gate, exit_code, follow, kept, shared, wait_for_a_waiter, wait_out_the_history};
 use cli_support::{Site, Talk, eventually};
 use leasehold::limits::{MAX_PUBLISHED_BYTES, MAX_PUBLISHED_ROWS};
 use leasehold::{Client, Error, HoldHandle, Range, Result};
@@ -106,4 +106,30 @@ fn to_a_shards_restore_a_published_row_is_no_applications_write() {
     let rows =
         "basket held,gate ann,held-before ann,held-meanwhile ann,lapsed ann,not-bought ann,sold bob,unlocked ann,";
     assert_eq!(site.ok(&["scan"]).replace('\t', " ").replace('\n', ","), rows);
+}
+
+/// `bought` is sold after the backup, and `open` stays in its basket. `later` is put into one.
+#[test]
+fn a_restore_among_other_rows_writes_no_published_row_and_waits_for_no_basket() {
+    let (site, runtime) = (Site::start(1, 1), Runtime::new().unwrap());
+    let db = &runtime.block_on(Client::connect(site.cluster.endpoints())).unwrap();
+    let hold = |seat: &str| runtime.block_on(publish(db, &[(seat.into(), "held".into())])).unwrap();
+    let mut follower = follow(&site, "live");
+    let ([bought, _], until) = (["seat/bought", "seat/open"].map(hold), kept(&site, "live", "price"));
+    follower.process.kill();
+    let bucket = &shared(&site, "bucket");
+    ["night", bucket].iter().for_each(|backup| _ = site.ok(&["backup", backup]));
+    assert_eq!(site.script(format!("resume {bought}\nput seat/bought sold\ncommit\n")).code, 0);
+    hold("seat/later");
+
+    for backup in [&["night"][..], &[bucket], &["live", "--until", &until]] {
+        let restore = |flags: &[&str]| site.ok(&[&["restore"], backup, flags].concat());
+        let listed = restore(&["--prefix=seat/", "--dry-run", "--json"]);
+        assert_eq!(listed, "{\"key\":\"seat/bought\",\"value\":null}\n");
+        for flags in [&["--overwrite"][..], &["--overwrite", "--shard=0"]] {
+            site.ok(&["delete", "price"]);
+            restore(flags);
+            assert_eq!(site.ok(&["scan"]), "price\tkept\nseat/bought\tsold\nseat/later\theld\nseat/open\theld\n");
+        }
+    }
 }

@@ -22,7 +22,7 @@ use leasehold_proto::restore::{Moment, Restores};
 use leasehold_proto::{ClusterMap, GroupId, META, Past, Portion, Request, Response, SnapshotCall, Timestamp};
 use std::sync::Arc;
 
-const NOT_FINALIZED: &str = "the cluster's upgrade is not finalized, so it cannot keep a restore's record. Run \
+const NOT_FINALIZED: &str = "the cluster's upgrade is not finalized, and this restore needs the new format. Run \
     `leasehold finalize` first, or restore into a new cluster of this release";
 
 /// Each call waits out a short outage, and so may be carried out more than once.
@@ -49,9 +49,9 @@ pub trait Cluster {
     fn note(&self, note: &str);
 }
 
+/// Until then ttls would run in a closed shard, and a basket's end would pass for a refund.
 pub fn expect_finalized(cluster: &impl Cluster) -> Result<()> {
-    // Until then an earlier release's restore, which has no record, may be unfinished.
-    if cluster.map().format >= 8 { Ok(()) } else { bail!(Error::Invalid(NOT_FINALIZED.into())) }
+    if cluster.map().has(9) { Ok(()) } else { bail!(Error::Invalid(NOT_FINALIZED.into())) }
 }
 
 pub async fn record(cluster: &impl Cluster) -> Result<Restores> {

@@ -8,14 +8,11 @@
 //! An unsafe recovery of the meta group can lose the record. So the shard is told before the first row, and a repeat is refused.
 
 use super::losses::lost;
-use super::{Cluster, Snapshot, record, reopen_all, snapshot, update};
+use super::{Cluster, Snapshot, expect_finalized, record, reopen_all, snapshot, update};
 use anyhow::{Result, bail, ensure};
-use leasehold_coordinator::Error;
 use leasehold_proto::restore::{Lost, LostRange, Restores, ShardPhase, ShardRestore, is_in_tagged_part};
 use leasehold_proto::{ClusterMap, Loss, META, Portion, RESTORE_SNAPSHOT, RecoveryKind, Timestamp};
 
-const NOT_FINALIZED: &str = "the cluster's upgrade is not finalized, so a shard cannot tell a basket that has lapsed from a \
-    row that was deleted. Run `leasehold finalize` first, or give --overwrite";
 const ROW_BY_ROW: &str = "To choose rows, list those that differ with --prefix and --dry-run, and import them";
 
 /// What one run is asked to do.
@@ -88,7 +85,7 @@ impl Refill {
 
     /// `None` if it has ended.
     async fn plan(self, cluster: &impl Cluster) -> Result<Option<Plan>> {
-        ensure!(cluster.map().has(9), Error::Invalid(NOT_FINALIZED.into()));
+        expect_finalized(cluster)?;
         let (Refill { portion, until, .. }, shard) = (self, self.portion.shard);
         let Lost { loss, ranges, has_begun } = lost(cluster, portion, None).await?;
         // Read second, since another run may reopen the shard and end in between.

@@ -422,3 +422,25 @@ fn seeds_of_interrupted_restores_undo_no_write_and_end_whole() {
     }
     assert!(outcomes.iter().all(|&count| count > 0), "{outcomes:?}");
 }
+
+#[test]
+fn no_ttl_runs_until_the_restore_has_ended() {
+    let world = &world();
+    let load = async |claim: Claim, _| {
+        for seat in SEATS {
+            let row = PackedRow { ttl: Ttl::new(5), ..PackedRow::new(seat.as_bytes(), Some(b"ann")) };
+            assert!(world.pack(row, None, Some(claim.owner)));
+        }
+        world.crash();
+        world.pass(10_000);
+        world.split();
+        world.pass(10_000);
+        Ok(())
+    };
+    let fill = Fill { moment: MOMENT, began: world.now(), overwrite: false, lacks_rows: false, writes_once: true };
+    block_on(fill.run(&Run::new(world), load)).unwrap();
+    world.pass(5_000);
+    assert!(SEATS.iter().all(|seat| world.row(seat).is_some()));
+    world.pass(5_000);
+    assert!(SEATS.iter().all(|seat| world.row(seat).is_none()));
+}

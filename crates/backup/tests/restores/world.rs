@@ -85,18 +85,18 @@ impl World {
 
     /// As a restore's task writes it.
     pub fn load(&self, key: &str, value: &str, deadline: Timestamp, owner: Timestamp) -> bool {
-        self.pack(key, value, Some(deadline), Some(owner))
+        self.pack(PackedRow::new(key.as_bytes(), Some(value.as_bytes())), Some(deadline), Some(owner))
     }
 
     pub fn import(&self, key: &str, value: &str) -> bool {
-        self.pack(key, value, None, None)
+        self.pack(PackedRow::new(key.as_bytes(), Some(value.as_bytes())), None, None)
     }
 
-    fn pack(&self, key: &str, value: &str, deadline: Option<Timestamp>, owner: Option<Timestamp>) -> bool {
-        let rows = PackedRows::from_iter([PackedRow::new(key.as_bytes(), Some(value.as_bytes()))]);
+    pub fn pack(&self, row: PackedRow, deadline: Option<Timestamp>, owner: Option<Timestamp>) -> bool {
+        let rows = PackedRows::from_iter([row]);
         let writes = PackedWrites { rows, deadline, closed_by: format::Since(owner) };
         let (start_ts, packed) = (self.now(), Some(writes.into()));
-        self.commit(key.as_bytes(), |commit| Commit { start_ts, writes: Vec::new(), packed, ..commit })
+        self.commit(row.key, |commit| Commit { start_ts, writes: Vec::new(), packed, ..commit })
     }
 
     fn commit(&self, key: &[u8], fill: impl FnOnce(Commit) -> Commit) -> bool {

@@ -27,7 +27,12 @@ impl Leader {
             self.confirm_before_reading();
         }
         effects.promised.into_iter().for_each(|(txn, at)| self.take_promise(cx, txn, at, false));
-        effects.replay.into_iter().for_each(|replay| self.emit(Effect::Replay(format::New(replay))));
+        if let Some(replay) = effects.replay {
+            self.emit(Effect::Replay(format::New(replay)));
+            if self.state.missing.superseded.is_replaying() && cx.map.has(9) {
+                self.emit(Effect::StopTtls(format::New(())));
+            }
+        }
         effects.restoring.into_iter().for_each(|loss| self.emit(Effect::Restoring(format::New(loss))));
         if let Some((ticket, at)) = effects.stamped {
             self.oracle_answered(cx, ticket, at, caller);

@@ -78,6 +78,11 @@ impl ExpiryQueue {
         self.clock = (now.max(self.clock.0), self.time(now));
     }
 
+    /// Or this, while a restore has closed the shard.
+    pub fn pass_over(&mut self, now: LeaseTime) {
+        self.clock.0 = now.max(self.clock.0);
+    }
+
     /// Called after it.
     pub fn add_records(&mut self, puts: &mut Puts) {
         if puts.expiring.is_empty() {

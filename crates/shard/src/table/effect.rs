@@ -96,6 +96,8 @@ pub enum Effect<'a> {
     Restoring(New<8, leasehold_proto::Loss>),
     /// Lowers the read ceiling to this. No leader reads under the old one any more.
     LowerCeiling(New<8, Timestamp>),
+    /// No ttl runs until the restore that has closed the shard opens it.
+    StopTtls(New<9>),
     #[cfg(feature = "next-format")]
     Mark(leasehold_proto::format::New<{ leasehold_proto::format::NEXT }, u64>),
 }

@@ -27,6 +27,8 @@ pub struct Missing {
     pub superseded: Superseded,
     /// The last loss of which a restore has begun.
     pub restoring: Since<8, Option<Loss>>,
+    /// Only while the shard is closed.
+    pub stops_ttls: Since<9, bool>,
 }
 
 impl Missing {

@@ -174,7 +174,11 @@ impl State {
         let (clock, [mut reader, mut txns]) = (LeaseTime::from_le_bytes(*clock), [effects, txns].map(Reader::new));
         let (mut batch, mut left) = ([TxnId { coordinator: 0, number: 0 }; BATCH], 0..0);
         let mut unfetched = effects;
-        self.expiry_queue.advance(clock);
+        if self.missing.stops_ttls.0 {
+            self.expiry_queue.pass_over(clock)
+        } else {
+            self.expiry_queue.advance(clock)
+        }
         self.table.postpone_indexing();
         while let [first, rest @ ..] = reader.rest {
             // The entry was received a round or more ago.
@@ -253,7 +257,11 @@ impl State {
             }
             Effect::Missing(ref range) => self.missing.add(&range.0),
             Effect::Restoring(New(loss)) => self.missing.restoring.0 = Some(loss),
-            Effect::Replay(replay) => self.missing.superseded.apply(replay.0),
+            Effect::Replay(replay) => {
+                self.missing.superseded.apply(replay.0);
+                self.missing.stops_ttls.0 &= self.missing.superseded.is_replaying();
+            }
+            Effect::StopTtls(_) => self.missing.stops_ttls.0 = true,
             Effect::Bar(New((txn, floor))) => {
                 self.barred.insert(txn, floor);
                 header.high = header.high.max(floor);

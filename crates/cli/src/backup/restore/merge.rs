@@ -6,6 +6,7 @@
 //! It first counts each key's writes in the commits. Then it reads the base and the commits, and knows the last when it comes.
 
 use super::source::Source;
+use super::task::may_be_published;
 use super::wanted::Wanted;
 use crate::backup::Progress;
 use anyhow::{Context, Result, bail};
@@ -44,7 +45,11 @@ pub async fn each_row(
         let (mut pass, mut chunks) = (Pass::count(source, wanted, first).await?, source.read_all()?);
         while let Some(chunk) = chunks.try_next().await? {
             for row in chunk.rows()? {
-                if wanted.has(row.key) && pass.is_last(row.key, chunk.is_base) && row.value.is_some() {
+                if wanted.has(row.key)
+                    && pass.is_last(row.key, chunk.is_base)
+                    && row.value.is_some()
+                    && !may_be_published(row.ttl)
+                {
                     write(row).await?;
                 }
             }
@@ -73,7 +78,7 @@ async fn find_leftover(db: &Client, source: &Source, wanted: &Wanted) -> Result<
         let (pass, mut chunks) = (Pass::count(source, wanted, first).await?, source.read_all()?);
         while let Some(chunk) = chunks.try_next().await? {
             let mut rows = chunk.rows()?;
-            rows.retain(|row| row.value.is_some() && pass.is_deleted(row.key));
+            rows.retain(|row| row.value.is_some() && !may_be_published(row.ttl) && pass.is_deleted(row.key));
             for rows in rows.chunks(ROWS_PER_READ) {
                 let found = db.snapshot().await?.batch_get(rows.iter().map(|row| row.key)).await?;
                 if let Some((row, _)) = rows.iter().zip(found).find(|(row, found)| found.as_deref() == row.value) {
@@ -122,7 +127,8 @@ impl Pass {
         let hash = hash(row.key);
         if self.share.contains(&hash[0]) {
             let writes = self.written.entry(hash).or_default();
-            *writes = Writes { to_come: writes.to_come + 1, last_deletes: row.value.is_none() };
+            *writes =
+                Writes { to_come: writes.to_come + 1, last_deletes: row.value.is_none() || may_be_published(row.ttl) };
         }
         while self.written.len() > self.most_keys {
             self.share = *self.share.start()..=self.share.start().midpoint(*self.share.end());

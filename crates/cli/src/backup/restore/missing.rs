@@ -11,7 +11,6 @@ use crate::backup::patience::{Outage, PATIENCE};
 use crate::output;
 use anyhow::{Result, bail};
 use leasehold::{Called, Client, Error, Expect, Key, Loader, Transaction};
-use leasehold_proto::limits::PUBLISHED_TTL;
 use leasehold_proto::{MAX_RANGES, Order, PackedRow, Ranges, Request, Response, Timestamp, TxnId, Verify};
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -56,10 +55,6 @@ struct Batches<'a> {
 
 impl Batches<'_> {
     async fn add(&mut self, row: PackedRow<'_>) -> Result<()> {
-        // It would be gone in a second, and must not wait for the hold that may still publish it.
-        if row.ttl == Some(PUBLISHED_TTL) {
-            return Ok(());
-        }
         row.append_to(&mut self.rows);
         self.count += 1;
         if self.paced_bytes() >= BATCH_BYTES { self.send(BATCHES_AT_ONCE - 1).await } else { Ok(()) }

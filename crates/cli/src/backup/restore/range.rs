@@ -7,6 +7,7 @@
 
 use super::read_only::ReadOnly;
 use super::source::Source;
+use super::task::may_be_published;
 use crate::backup::Progress;
 use crate::output;
 use crate::spelling::spell;
@@ -85,7 +86,7 @@ async fn compare(
         let wanted = rows.iter().map(|(key, (value, ttl))| PackedRow { key, value: Some(value), ttl: *ttl });
         let (mut wanted, mut scanner) = (wanted.peekable(), cluster.scan(range, rate));
         while let Some(page) = scanner.next().await? {
-            for (key, value) in &page {
+            for (key, value) in page.iter().filter(|(key, _)| !may_be_published(scanner.ttl(key))) {
                 while let Some(missing) = wanted.next_if(|row| *row.key < **key) {
                     change(missing, &mut changed).await?;
                 }
@@ -129,6 +130,7 @@ impl Window {
         if *key < *self.range.start || self.is_past(key) {
             return;
         }
+        let value = value.filter(|_| !may_be_published(ttl));
         let size = |key: &[u8], value: &[u8]| key.len() + value.len() + ROW_BYTES;
         self.bytes += value.map_or(0, |value| size(key, value));
         let replaced = match value {

@@ -10,7 +10,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use leasehold::{Bytes, Client};
 use leasehold_backup::{Archive, Part, Plan, is_damage};
 use leasehold_proto::format::Since;
-use leasehold_proto::{PackedRow, PackedRows, SLOTS, Timestamp, slot};
+use leasehold_proto::{PackedRow, PackedRows, SLOTS, Timestamp, Ttl, limits, slot};
 use serde::{Deserialize, Serialize};
 use std::ops::Range;
 
@@ -22,6 +22,12 @@ pub enum Form {
     /// Those above the first timestamp and up to the second count.
     Writes(Timestamp, Timestamp),
     Packed,
+}
+
+/// Nothing else marks a published row. Among other rows a restore takes it for absent, in the backup and in the cluster: it
+/// would replace a later sale, and then expire.
+pub fn may_be_published(ttl: Option<Ttl>) -> bool {
+    ttl == Some(limits::PUBLISHED_TTL)
 }
 
 impl Form {
@@ -94,6 +100,7 @@ impl Task {
             rows.sort_by_key(|row| row.key);
             rows.dedup_by_key(|row| row.key);
         }
+        rows.retain(|row| closed_by.0.is_some() || !may_be_published(row.ttl));
         let mut loader = db.loader().rate_limit(bytes_per_sec).deadline(deadline).closed_by(closed_by.0);
         for row in rows {
             loader.write(row).await?;

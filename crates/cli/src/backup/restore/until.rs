@@ -2,7 +2,7 @@
 //!
 //! Invariant: a time is read in the zone that it names, or else in this machine's. No other zone ever stands in.
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use jiff::civil::{DateTime, Time};
 use jiff::fmt::temporal::DateTimeParser;
 use jiff::tz::{Disambiguation, TimeZone};
@@ -15,7 +15,7 @@ use std::str::FromStr;
 pub enum Until {
     Timestamp(Timestamp),
     Moment(jiff::Timestamp),
-    /// In this machine's zone, on the one day on which the backup covers it.
+    /// The last moment at which this machine's zone showed it.
     TimeOfDay(Time),
 }
 
@@ -56,21 +56,19 @@ impl Until {
         match self {
             Until::Timestamp(at) => Ok(at),
             Until::Moment(moment) => readings.place(moment, last),
-            Until::TimeOfDay(time) => {
-                let ((first, end), zone) = (readings.span(last)?, local_zone()?);
-                let day = |moment| zone.to_datetime(moment).date();
-                let days = day(first).series(jiff::Span::new().days(1)).take_while(|&date| date <= day(end));
-                let mut moments =
-                    days.map(|date| in_zone(&zone, date.to_datetime(time))).collect::<Result<Vec<_>>>()?;
-                moments.retain(|moment| (first..=end).contains(moment));
-                match moments[..] {
-                    [moment] => readings.place(moment, last),
-                    [] => bail!("it covers {first} to {end}, and so not {time} in this machine's zone"),
-                    _ => bail!("it covers {time} on several days: give the date too"),
-                }
-            }
+            Until::TimeOfDay(time) => readings.place(just_shown(&local_zone()?, time, jiff::Timestamp::now())?, last),
         }
     }
+}
+
+/// A time that is meant for today, but has yet to come here, would undo a whole day's writes.
+fn just_shown(zone: &TimeZone, time: Time, now: jiff::Timestamp) -> Result<jiff::Timestamp> {
+    let moment = last_shown(zone, time, now)?;
+    ensure!(
+        now.duration_since(moment) <= jiff::SignedDuration::from_hours(12),
+        "in this machine's zone it was last {time} over 12 hours ago, at {moment}: give the date too"
+    );
+    Ok(moment)
 }
 
 fn local_zone() -> Result<TimeZone> {
@@ -107,6 +105,7 @@ fn in_zone(zone: &TimeZone, local: DateTime) -> Result<jiff::Timestamp> {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use leasehold_backup::clock::Reading;
 
     #[test]
     fn times_are_read_as_people_write_them() {
@@ -141,6 +140,26 @@ mod tests {
             let found = last_shown(&zone, time.parse().unwrap(), now.parse().unwrap());
             assert_eq!(found.ok().map(|it| it.to_string()).as_deref(), expected, "{time} at {now}");
         }
+    }
+
+    #[test]
+    fn a_time_of_day_is_never_of_another_day_that_the_backup_covers() {
+        let lately = jiff::Zoned::now() - jiff::Span::new().minutes(1);
+        let yesterday = lately.yesterday().unwrap().timestamp();
+        let reading = |secs: i64| {
+            let at = Timestamp::from_tick((10 + secs) as u64 * 1_000_000);
+            Reading { micros: yesterday.as_microsecond() + secs * 1_000_000, at, steady_after: Timestamp::NONE }
+        };
+        let (readings, last) = (Readings::new(vec![reading(-1), reading(1)]), reading(1).at);
+        Until::Moment(yesterday).timestamp(&readings, last).unwrap();
+        Until::TimeOfDay(lately.time()).timestamp(&readings, last).unwrap_err();
+    }
+
+    #[test]
+    fn a_restore_takes_no_time_of_day_for_yesterdays_unless_that_was_lately() {
+        let shown = |now: &str, time: &str| just_shown(&TimeZone::UTC, time.parse().unwrap(), now.parse().unwrap());
+        assert!(shown("2027-01-06T14:01:00Z", "14:02").is_err() && shown("2027-01-06T06:00:00Z", "14:02").is_err());
+        assert_eq!(shown("2027-01-06T00:05:00Z", "23:58").unwrap().to_string(), "2027-01-05T23:58:00Z");
     }
 
     #[test]

@@ -1,10 +1,10 @@
 //! Which of a backup's rows `restore --shard` writes.
 
+use super::task::may_be_published;
 use crate::backup::patience::Outage;
 use anyhow::Result;
 use leasehold::{Called, Client, Error, Key, Portion};
 use leasehold_backup::restore::shard::Missing;
-use leasehold_proto::limits::PUBLISHED_TTL;
 use leasehold_proto::{ClusterMap, Order, Request, Response, Scan};
 use std::collections::HashSet;
 use xxhash_rust::xxh3::xxh3_128;
@@ -33,7 +33,7 @@ impl Wanted {
                         }
                         Called::Answered(response) => match *response {
                             Response::Rows { mut rows, ttls, resume, .. } => {
-                                for &(row, _) in ttls.iter().rev().filter(|&&(_, ttl)| ttl == PUBLISHED_TTL) {
+                                for &(row, _) in ttls.iter().rev().filter(|&&(_, ttl)| may_be_published(Some(ttl))) {
                                     rows.swap_remove(row as usize);
                                 }
                                 Ok((rows, Vec::from_iter(resume.map(|it| (portion, it)))))
