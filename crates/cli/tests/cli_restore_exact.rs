@@ -178,9 +178,12 @@ fn every_mode_refuses_a_backup_that_lacks_rows_before_it_writes() {
     let _follower = follow(&half, followed);
     interrupt(&half, &local(&site, "whole"), &[]);
     smuggle(&half, "seat", Some("ann"));
-    let at = timestamp(&half.report(&["snapshot", "half"])["at"]).to_string();
+    let at = half.ok(&["snapshot", "half"]).trim().to_owned();
     half.ok(&["backup", "night"]);
     eventually(|| half.run(&["restore", followed, "--check", "--until", &at]), |ran| !ran.err.contains("it covers"));
+    let foreign = format!("{}@{:016x}", at.split('@').next().unwrap(), 7);
+    assert!(half.refused(&["restore", followed, "--check", "--until", &at]).contains("unfinished-restore"));
+    assert!(half.refused(&["restore", followed, "--check", "--until", &foreign]).contains("this backup's cluster"));
     site.ok(&["put", r"\x00leasehold/unfinished-source", "{}"]);
     site.ok(&["backup", "heir"]);
     site.script("delete \\x00leasehold/unfinished-source\ndelete seat\n");
@@ -326,7 +329,7 @@ fn an_unfinished_restore_shows_no_superseded_version() {
     follower.process.kill();
     for is_finished in [true, false] {
         interrupt(&target, live, &[]);
-        let during = &timestamp(&target.report(&["snapshot", &format!("during-{is_finished}")])["at"]).to_string();
+        let during = &target.ok(&["snapshot", &format!("during-{is_finished}")]).trim().to_owned();
         for read in [&["get", "seat"][..], &["scan"], &["put", "seat", "bob"], &["get", "not-yet-there"]] {
             assert_eq!(target.report(read)["kind"], "damaged", "{read:?}");
         }
@@ -353,7 +356,7 @@ fn an_unfinished_restore_calls_no_row_absent_that_it_has_yet_to_write() {
     source.ok(&["backup", "night"]);
     interrupt(&target, &local(&source, "night"), &[]);
     assert_ne!(target.run(&["get", "gate"]).code, 3, "a sold seat reads as absent");
-    let during = &timestamp(&target.report(&["snapshot", "during"])["at"]).to_string();
+    let during = &target.ok(&["snapshot", "during"]).trim().to_owned();
     target.ok(&["split", "--to", "2"]);
     for call in [&["get", "gate"][..], &["scan"], &["put", "gate", "bob"]] {
         assert_eq!(target.report(call)["kind"], "damaged", "{call:?}");

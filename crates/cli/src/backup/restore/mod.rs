@@ -30,6 +30,7 @@ use super::patience::Outage;
 use super::report;
 use crate::data::Common;
 use crate::output;
+use crate::snapshots::When;
 use crate::spelling::{self, spell};
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::builder::{OsStringValueParser, TypedValueParser};
@@ -68,7 +69,7 @@ pub struct Args {
     key_file: Option<PathBuf>,
     /// For a continuous backup: stop at this timestamp, or at a time such as 2027-01-06T14:03:00Z. One with no offset is local [default: its end]
     #[arg(long, value_name = "TIME")]
-    until: Option<Until>,
+    until: Option<When>,
     /// For a continuous backup: stop just before the commit with this timestamp
     #[arg(long, value_name = "TIMESTAMP", conflicts_with = "until", value_parser = before)]
     before: Option<Until>,
@@ -127,7 +128,7 @@ enum Outcome {
 pub fn run(args: Args) -> Result<ExitCode> {
     let mode = args.mode()?;
     let (secret, runtime) = (args.key_file.as_deref().map(Secret::read).transpose()?, crate::target::runtime(THREADS)?);
-    let open = Source::open(&args.location, secret.as_ref(), args.until.or(args.before));
+    let open = Source::open(&args.location, secret.as_ref(), args.until.or(args.before.map(When::Other)));
     let mut source = runtime.block_on(open).with_context(|| args.refused())?;
     let (target, builder) = (&args.common.target, Client::builder().name(CLIENT));
     let outcome = match mode {

@@ -8,6 +8,7 @@ use crate::backup::patience::Outage;
 use crate::backup::{Progress, contents, format::Reader};
 use crate::file::FileArg;
 use crate::output;
+use crate::snapshots::When;
 use anyhow::{Context, Error, Result, ensure};
 use futures_util::StreamExt;
 use futures_util::stream::{self, LocalBoxStream};
@@ -15,7 +16,7 @@ use leasehold::Key;
 use leasehold_backup::clock::Readings;
 use leasehold_backup::{Archive, Contents, Location, Part, Plan, Secret, Store, Summary};
 use leasehold_proto::restore::Moment;
-use leasehold_proto::{PackedRow, Timestamp, has_tag, prefix_end, slot};
+use leasehold_proto::{ClusterName, PackedRow, Timestamp, has_tag, prefix_end, slot};
 use std::fs::File;
 use std::io::{BufReader, Seek};
 
@@ -38,7 +39,7 @@ enum Kept {
 }
 
 impl Source {
-    pub async fn open(location: &Location, secret: Option<&Secret>, asked: Option<Until>) -> Result<Source> {
+    pub async fn open(location: &Location, secret: Option<&Secret>, when: Option<When>) -> Result<Source> {
         let store = match location {
             Location::Url(url) => Store::bucket(url)?,
             Location::Path(path) if path.is_dir() => Store::Folder(path.clone()),
@@ -54,12 +55,21 @@ impl Source {
             Store::Folder(path) if is_released => Kept::ReleasedFolder(contents::Contents::read(path, checked())?),
             _ => Kept::Parts(Outage::Fail.repeat(|| Contents::read(store.clone(), secret)).await?),
         };
+        let asked = when.map(|when| match when {
+            When::OfCluster(at) => Until::Timestamp(at.timestamp()),
+            When::Other(until) => until,
+        });
         let mut source = Source { kept, asked, until: Timestamp::NONE, base: None };
         ensure!(
             source.asked.is_none() || source.is_continuous(),
             "--until and --before need the folder of `backup --follow`, and it is none"
         );
-        source.choose().map(|()| source)
+        source.choose()?;
+        if let Some(When::OfCluster(at)) = when {
+            let own = source.plan().map(|(_, plan)| ClusterName { id: plan.base.cluster, recovery: 0 }.to_string());
+            ensure!(own == Some(at.cluster()), "{at} is not a timestamp of this backup's cluster");
+        }
+        Ok(source)
     }
 
     /// Finds the moment among those that are not known to be damaged.
