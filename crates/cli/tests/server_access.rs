@@ -496,7 +496,7 @@ async fn a_consumers_name_belongs_to_one_certificate_and_its_renewals_with_the_s
     for flags in [
         &["alike", "--read-only"][..],
         &["renewed", "--read-only", "--renews", "reader"],
-        &["widened", "--renews", "reader"],
+        &["narrowed", "--renews", "reader", "--prefix", "seat/"],
         &["successor", "--renews", "client"],
     ] {
         issue(&shop.certs, &[&["--role", "client", "--name"], flags].concat());
@@ -517,7 +517,7 @@ async fn a_consumers_name_belongs_to_one_certificate_and_its_renewals_with_the_s
         ("seats", "outbox", Some("other limits")),
         ("map", "report", Some("other limits")),
         ("client", "report", Some("other limits")),
-        ("widened", "report", Some("other limits")),
+        ("narrowed", "report", Some("other limits")),
         ("operator", "outbox", Some("certs --renews client")),
         ("alike", "report", Some("certs --renews reader")),
         ("successor", "outbox", None),
@@ -670,6 +670,11 @@ async fn a_waiter_learns_a_holders_name_from_any_shard_unless_its_certificate_fo
     let names = async |db| tokio::join!(name(db, SEAT), name(db, &far));
     let (known, hidden) = ((Some("client".into()), Some("client".into())), (None, None));
     assert_eq!(tokio::join!(names(&all), names(&seats), names(&behind_gateway)), (known, hidden.clone(), hidden));
+    for (db, expected) in [(&all, Some("client")), (&behind_gateway, None)] {
+        let refusal = db.begin().await.unwrap().take_within(SEAT, 1, Duration::ZERO).await.unwrap_err();
+        let Error::Locked { holder: Some(holder), .. } = refusal else { panic!("{refusal}") };
+        assert_eq!(holder.name.as_deref(), expected);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -101,6 +101,130 @@ fn a_name_means_the_certificate_and_not_its_folder() {
     assert!(refused_revocation(&certs, other.join("client/cert.pem").to_str().unwrap()).contains("not from the auth"));
 }
 
+/// An authority of the operator's own, with an intermediate one. Both count their serial numbers from 01.
+struct OwnAuthority(TempDir);
+
+impl OwnAuthority {
+    const CONFIGURATION: &str = "[req]\ndistinguished_name=none\n[none]\n[part]\nCN=CRL1\n[point]\nfullname=dirName:part\n\
+        [any]\ncommonName=supplied\n[plain]\nauthorityKeyIdentifier=keyid\n[scoped]\nissuingDistributionPoint=critical,@point\n\
+        [ca]\ndefault_ca=own\n[own]\ndatabase=$ENV::BY/index.txt\nserial=$ENV::BY/serial\nnew_certs_dir=$ENV::BY\n\
+        certificate=$ENV::BY/cert.pem\nprivate_key=$ENV::BY/key.pem\ndefault_md=sha256\ndefault_days=9\ndefault_crl_days=9\n\
+        copy_extensions=copy\npolicy=any\n";
+    const KEY: &str = "-newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes";
+    const ISSUES: &str = "-addext basicConstraints=critical,CA:true -addext keyUsage=keyCertSign,cRLSign";
+
+    fn new() -> OwnAuthority {
+        let (own, key, issues) = (OwnAuthority(tempfile::tempdir().unwrap()), Self::KEY, Self::ISSUES);
+        fs::write(own.0.path().join("ca.cnf"), Self::CONFIGURATION).unwrap();
+        own.sh("root", "for it in root sub; do mkdir $it; touch $it/index.txt; echo 01 >$it/serial; done");
+        own.sh(
+            "root",
+            &format!("openssl req -x509 {key} {issues} -subj /CN=root -keyout root/key.pem -out root/cert.pem"),
+        );
+        own.issue_with("root", "sub", issues, "");
+        own.issue("root", "door", "");
+        own
+    }
+
+    fn sh(&self, by: &str, line: &str) {
+        let mut shell = std::process::Command::new("sh");
+        shell.args(["-ec", line]).current_dir(self.0.path()).envs([("BY", by), ("OPENSSL_CONF", "ca.cnf")]);
+        let ran = shell.output().unwrap();
+        assert!(ran.status.success(), "{line}: {}", String::from_utf8_lossy(&ran.stderr));
+    }
+
+    fn issue_with(&self, by: &str, name: &str, extensions: &str, flags: &str) {
+        let request = format!("openssl req -new {} {extensions} -subj /CN={name} -keyout {name}/key.pem", Self::KEY);
+        self.sh(by, &format!("mkdir -p {name}; {request} -out asked; cp root/cert.pem {name}/ca.pem"));
+        self.sh(by, &format!("openssl ca -batch -notext {flags} -in asked -out {name}/cert.pem"));
+        self.sh(by, &format!("[ $BY = root ] || cat $BY/cert.pem >>{name}/cert.pem"));
+    }
+
+    fn issue(&self, by: &str, name: &str, flags: &str) {
+        let extensions = "-addext subjectAltName=DNS:node.leasehold.invalid -addext crlDistributionPoints=point";
+        self.issue_with(by, name, extensions, flags);
+    }
+
+    /// Appends the new list to the door's file.
+    fn revoke(&self, by: &str, name: &str, flags: &str) {
+        self.sh(by, &format!("openssl ca -revoke {name}/cert.pem; openssl ca -gencrl {flags} >>door/revoked.pem"));
+    }
+
+    fn door(&self) -> Tls {
+        Tls::load(self.0.path().join("door")).unwrap()
+    }
+
+    fn passes(&self, door: &Tls, name: &str) -> bool {
+        door.is_node(&pem::certificates(&self.0.path().join(name).join("cert.pem")).unwrap())
+    }
+}
+
+#[test]
+fn a_listed_certificate_is_refused_whatever_form_its_list_has() {
+    let own = OwnAuthority::new();
+    let running = own.door();
+    // The third is of version 1. The intermediate authority's first has the serial number of the root's first.
+    for (name, issuer, serial, revoker, form) in [
+        ("plain", "root", "", "root", "-crlexts plain"),
+        ("scoped", "root", "", "root", "-crlexts scoped"),
+        ("old", "root", "", "root", ""),
+        ("below", "sub", "", "sub", "-crlexts plain"),
+        ("indirect", "sub", "-rand_serial", "root", "-crlexts plain"),
+    ] {
+        own.issue(issuer, name, serial);
+        assert!(own.passes(&running, name), "{name}");
+        own.revoke(revoker, name, form);
+        assert_eq!(running.reload(), Ok(true), "{name}");
+        assert!(!own.passes(&running, name) && !own.passes(&own.door(), name), "{name}");
+    }
+    ["second", "namesake of plain"].iter().for_each(|it| own.issue("sub", &it.replace(' ', "-"), ""));
+    assert!(own.passes(&running, "namesake-of-plain"));
+    own.revoke("root", "sub", "");
+    assert!(!own.passes(&own.door(), "second") && own.passes(&own.door(), "door"));
+}
+
+#[test]
+fn a_list_that_has_dropped_an_entry_holds_up_no_revocation_and_no_renewal() {
+    let own = OwnAuthority::new();
+    ["retired", "stolen", "renewed"].iter().for_each(|name| own.issue("root", name, ""));
+    own.revoke("root", "retired", "-crlexts plain");
+    let running = own.door();
+    own.sh(
+        "root",
+        "sed -i /CN=retired/d root/index.txt; rm door/revoked.pem; cp renewed/cert.pem renewed/key.pem door",
+    );
+    own.revoke("root", "stolen", "-crlexts plain");
+    assert_eq!(running.reload(), Ok(true));
+    assert_eq!(running.own().name, "renewed");
+    assert!(!own.passes(&running, "stolen") && !own.passes(&running, "retired"));
+}
+
+#[test]
+fn a_renewal_keeps_the_limits_and_hosts_and_allows_no_more() {
+    let (_dir, certs) = authority(&[]);
+    let own = |name: &str| Tls::load(certs.join(name)).unwrap().own();
+    let words = |line: &'static str| Vec::from_iter(line.split(' '));
+    for line in [
+        "--role client --name map --read-only --prefix seat/ --prefix show/",
+        "--role client --name bare --renews map",
+        "--role client --name partly --renews map --prefix show/ --prefix seat/",
+        "--role client --name narrower --renews map --prefix seat/A",
+        "--role gateway --name edge --host edge.invalid",
+        "--role gateway --name edge-2 --renews edge",
+    ] {
+        issue(&certs, &words(line));
+    }
+    assert!(["bare", "partly"].iter().all(|name| own(name).access == own("map").access));
+    let narrower = own("narrower").access.permissions.clone();
+    assert!(narrower.is_read_only() && narrower.prefixes() == ["seat/A"]);
+    assert_eq!(own("edge-2").hosts, ["edge.invalid"]);
+    for wider in ["client --renews map --prefix card/", "gateway --renews map", "operator --renews client"] {
+        let flags = [&["certs", "--dir", certs.to_str().unwrap(), "--name", "wider", "--role"][..], &words(wider)];
+        assert!(refusal(&flags.concat()).contains("a renewal may allow no more"), "{wider}");
+    }
+    assert!(!certs.join("wider").exists());
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn clients_and_tools_leave_a_revoked_node_even_in_the_middle_of_a_renewal() {
     let (dir, certs) = authority(&[]);

@@ -291,7 +291,6 @@ fn new_files_are_checked_whole_and_against_each_other_and_the_old() {
         refuses(holder, &[("key.pem", own[1].1.clone() + &foreign[1].1)], "more than one key");
         refuses(holder, &[("ca.pem", foreign[2].1[..100].to_owned() + &own[2].1)], "cut short");
         refuses(holder, &[("revoked.pem", read(&other, "revoked.pem"))], "revoked.pem is not from");
-        refuses(holder, &[("revoked.pem", list.clone() + &read(&other, "revoked.pem"))], "revoked.pem is not from");
         refuses(holder, &[("revoked.pem", list.clone() + &own[0].1)], "something other");
     }
     refuses("monitor", &[("revoked.pem", list)], "revoked.pem revokes");
@@ -354,7 +353,8 @@ fn replace_the_old_list(issue: fn(PathBuf) -> PathBuf) {
     let at_start = Tls::load(old.join("node")).unwrap_err().to_string();
     assert!(at_start.contains("no list from an earlier authority"), "{at_start}");
     write("ca.pem", &[&new_ca[..], &old_ca].concat());
-    assert!(running.reload().unwrap_err().to_string().contains("would let revoked certificates in"));
+    reload();
+    assert_eq!(["client", "gateway"].map(admits), [true, false]);
 
     write("revoked.pem", &[&old_list[..], &new_list].concat());
     ["cert.pem", "key.pem"].into_iter().for_each(|file| write(file, &read(&new.join("node"), file)));
@@ -365,7 +365,7 @@ fn replace_the_old_list(issue: fn(PathBuf) -> PathBuf) {
 }
 
 #[test]
-fn a_list_that_is_older_missing_or_from_a_copy_of_the_authority_is_refused() {
+fn a_list_that_is_older_missing_or_from_a_copy_of_the_authority_lets_nobody_in_again() {
     let dir = tempfile::tempdir().unwrap();
     let certs = issue(dir.path().join("certs"));
     let revoke = |name| {
@@ -380,21 +380,17 @@ fn a_list_that_is_older_missing_or_from_a_copy_of_the_authority_is_refused() {
     }
     let (diverging, path) = (revoke("gateway"), certs.join("node/revoked.pem"));
     std::fs::write(&path, &ours).unwrap();
-    let running = load(&certs, "node");
-    let refuses = |why: &str| {
-        for error in [running.reload(), running.reload_after_refusal()].map(|it| it.unwrap_err().to_string()) {
-            assert!(error.contains("revoked.pem") && error.contains(why), "{error}");
-        }
-    };
-    for text in [&older, &diverging] {
+    let (address, mut reload) = reloadable(dir.path(), &certs);
+    let admits = |name| Session::open(&address, Some(&load(&certs, name)), PATIENCE).is_ok();
+    let admitted = || ["client", "gateway", "operator"].map(admits);
+    for (text, is_gateway_admitted) in [(&older, true), (&diverging, false), (&(ours + &diverging), false)] {
         std::fs::write(&path, text).unwrap();
-        refuses("would let revoked certificates in");
+        reload();
+        assert_eq!(admitted(), [false, is_gateway_admitted, true]);
     }
     std::fs::remove_file(&path).unwrap();
-    refuses("would let revoked certificates in");
-    std::fs::write(&path, ours + &diverging).unwrap();
-    refuses("none of its lists includes all the others");
-    assert!(Tls::load(certs.join("node")).is_err());
+    reload();
+    assert_eq!(admitted(), [false, false, true]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

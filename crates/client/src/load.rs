@@ -69,8 +69,7 @@ impl Client {
         let mut session = Session::begin(self, Options::default())?;
         let handle = session.handle;
         self.driver(handle).post(move |state, _| state.coordinator.pack_or_fail_commit(handle, rows));
-        let committed = ask!(session, Op::Commit { wait: lock_wait.as_micros() as u64 }, Timestamp);
-        self.name_holder(committed).await
+        ask!(session, Op::Commit { wait: lock_wait.as_micros() as u64 }, Timestamp)
     }
 }
 

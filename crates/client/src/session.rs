@@ -82,7 +82,7 @@ impl Session {
         if let Some(report) = self.client.report_if_refused(&result) {
             _ = report.await;
         }
-        result
+        self.client.name_holder(result).await
     }
 
     pub async fn get(&mut self, keys: Vec<Key>) -> Result<Vec<Option<Value>>> {

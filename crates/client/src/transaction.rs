@@ -334,7 +334,6 @@ impl Transaction {
     pub async fn commit_in_place(&mut self) -> Result<Timestamp> {
         let op = Op::Commit { wait: micros(self.lock_wait) };
         let result = ask!(self.session, op, Timestamp);
-        let result = self.session.client.name_holder(result).await;
         self.note(result)
     }
 
@@ -364,7 +363,6 @@ impl Transaction {
         let secret = self.resumed.map_or_else(crate::runtime::random, |(_, secret)| secret);
         let op = Op::Detach { ttl: micros(ttl), secret, wait: micros(self.lock_wait), publish };
         let result = ask!(self.session, op, Detached);
-        let result = self.session.client.name_holder(result).await;
         self.note(result)
     }
 
@@ -515,7 +513,6 @@ impl<'a> IntoFuture for Locking<'a> {
         let Locking { txn, keys, wait } = self;
         Box::pin(async move {
             let result = ask!(txn.session, Op::Lock { keys, wait: micros(wait) }, Values);
-            let result = txn.session.client.name_holder(result).await;
             txn.note(result)
         })
     }

@@ -41,7 +41,7 @@ pub struct Credential {
     /// Known only of a process's own certificate. rustls ignores an authority's end, but other TLS libraries do not.
     pub authority_expires: Option<SystemTime>,
     /// The names and addresses under which it may accept connections.
-    hosts: Vec<String>,
+    pub hosts: Vec<String>,
     withdrawn: AtomicBool,
 }
 

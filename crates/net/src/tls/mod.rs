@@ -4,13 +4,14 @@
 //! its open connections too.
 //!
 //! New files must accept their own certificate. And since the other processes may still have the old ones, old and new must
-//! accept each other's: an authority changes in rounds. They must also revoke all that the old ones did, or drop its authority.
+//! accept each other's: an authority changes in rounds.
 //!
 //! A certificate that merely expires keeps its connections, so that a missed renewal does not stop everything at one instant.
 //! Neither that nor a fault in the other files keeps a new revocation list from taking effect.
 
 mod files;
 pub mod pem;
+mod revoked;
 mod shown;
 mod signing;
 mod verifier;
@@ -21,6 +22,7 @@ use files::Files;
 use leasehold_proto::Issued;
 use leasehold_proto::wire::Refusal;
 use parking_lot::Mutex;
+use revoked::{Issuer, Revoked};
 use rustls::Error::{AlertReceived, InvalidCertificate, InvalidMessage};
 use rustls::client::WebPkiServerVerifier;
 use rustls::client::danger::ServerCertVerifier;
@@ -78,6 +80,8 @@ struct Seen {
 
 struct Loaded {
     files: Files,
+    /// By these files, and by all that the process has had.
+    revoked: Revoked,
     own: Arc<Credential>,
     verifier: Arc<dyn ClientCertVerifier>,
     /// The same without the revocation list.
@@ -101,7 +105,7 @@ impl Tls {
     pub fn load(dir: impl AsRef<Path>) -> Result<Tls, TlsError> {
         let dir = dir.as_ref();
         let files = Files::read(dir)?;
-        let loaded = Arc::new(attempt(dir.to_owned(), |_| Loaded::new(files))?);
+        let loaded = Arc::new(attempt(dir.to_owned(), |_| Loaded::new(files, &Revoked::default()))?);
         attempt(dir.to_owned(), |_| loaded.check_unexpired())?;
         // The nodes tell a client what is wrong with its certificate, but nobody would tell them.
         if loaded.own.access.role == Role::Node {
@@ -141,7 +145,7 @@ impl Tls {
         if files == old.files {
             return Ok(false);
         }
-        let loaded = Arc::new(attempt(self.dir.to_path_buf(), |_| Loaded::new(files))?);
+        let loaded = Arc::new(attempt(self.dir.to_path_buf(), |_| Loaded::new(files, &old.revoked))?);
         attempt(self.dir.to_path_buf(), |_| {
             if loaded.files.chain != old.files.chain {
                 loaded.check_unexpired()?;
@@ -150,7 +154,13 @@ impl Tls {
             loaded.own.check_replaces(&old.own)?;
             check(&loaded, old)
         })?;
-        attempt(self.dir.join(Tls::REVOKED_FILE), |_| loaded.files.check_keeps_revoked(&old.files))?;
+        if loaded.files.revoked.lacks(&old.files.revoked, &loaded.files.authorities) {
+            tracing::warn!(
+                "{} lacks certificates that it had. They stay refused, but a restart would let revoked certificates in again, \
+                 unless they have expired",
+                self.dir.join(Tls::REVOKED_FILE).display()
+            );
+        }
         let seen: Vec<_> = {
             let mut state = self.state.lock();
             state.loaded = loaded.clone();
@@ -243,7 +253,8 @@ impl fmt::Debug for Tls {
 }
 
 impl Loaded {
-    fn new(files: Files) -> Result<Loaded, Box<dyn std::error::Error>> {
+    fn new(files: Files, earlier: &Revoked) -> Result<Loaded, Box<dyn std::error::Error>> {
+        let revoked = earlier.and(&files.revoked);
         let mut own = Credential::read(&files.chain[0])?;
         let mut roots = RootCertStore::empty();
         files.authorities.iter().try_for_each(|authority| roots.add(authority.clone()))?;
@@ -257,16 +268,14 @@ impl Loaded {
         for authority in &files.authorities {
             let mut root = RootCertStore::empty();
             root.add(authority.clone())?;
-            // While the authority changes, one of the two may have no list.
-            let (root, lists) = (Arc::new(root), files.lists_for(authority)?);
-            if verify(&*clients(root.clone()).build()?, &files.chain, &own).is_ok() {
+            let (root, revoked) = (Arc::new(root), Arc::new(revoked.under(&Issuer::read(authority)?)));
+            let of_clients = clients(root.clone()).build()?;
+            if verify(&*of_clients, &files.chain, &own).is_ok() {
                 let ends = Certificate::from_der(authority)?.tbs_certificate().validity().not_after;
                 own.authority_expires = own.authority_expires.max(Some(ends.to_system_time()));
             }
-            of_servers
-                .each
-                .push(servers(root.clone()).with_crls(lists.clone()).allow_unknown_revocation_status().build()?);
-            each.push(clients(root).with_crls(lists).allow_unknown_revocation_status().build()?);
+            of_servers.each.push((servers(root).build()?, revoked.clone()));
+            each.push((of_clients, revoked));
         }
         let client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
@@ -283,6 +292,7 @@ impl Loaded {
         let seals = suite.hkdf_provider.extract_from_secret(Some(b"leasehold issued"), files.key.secret_der());
         Ok(Loaded {
             files,
+            revoked,
             own: Arc::new(own),
             verifier,
             authorities,
@@ -312,10 +322,7 @@ impl Loaded {
             }
             error => format!("cert.pem would be refused: {error}"),
         })?;
-        verify(&*self.verifier, chain, &self.own).map_err(|error| match error {
-            InvalidCertificate(CertificateError::Revoked) => format!("revoked.pem revokes {name:?}, in cert.pem"),
-            _ => "revoked.pem is not from the authority of cert.pem".to_owned(),
-        })
+        verify(&*self.verifier, chain, &self.own).map_err(|_| format!("revoked.pem revokes {name:?}, in cert.pem"))
     }
 
     fn check_same_authority(&self, old: &Loaded) -> Result<(), String> {

@@ -10,34 +10,44 @@ use rustls::pki_types::{CertificateDer, CertificateRevocationListDer};
 use rustls::server::WebPkiClientVerifier;
 use std::collections::BTreeSet;
 use std::path::Path;
-use x509_cert::crl::CertificateList;
-use x509_cert::der::Decode;
+use x509_cert::crl::TbsCertList;
+use x509_cert::der::asn1::{Any, BitString};
 use x509_cert::der::oid::AssociatedOid;
 use x509_cert::der::pem::{LineEnding, encode_string};
+use x509_cert::der::{Decode, Encode, Tag};
 use x509_cert::ext::pkix::{AuthorityKeyIdentifier, SubjectKeyIdentifier};
 use x509_cert::name::Name;
 
 const BEGIN: &str = "-----BEGIN ";
 const END: &str = "-----END ";
+/// In DER.
+const VERSION_2: [u8; 3] = [2, 1, 1];
 
 pub type Result<T, E = Box<dyn std::error::Error>> = std::result::Result<T, E>;
 
 #[derive(Clone, PartialEq)]
 pub struct RevocationList {
     pub serials: BTreeSet<Vec<u8>>,
-    pub(super) der: CertificateRevocationListDer<'static>,
+    der: CertificateRevocationListDer<'static>,
     pub(super) issuer: Name,
-    pub(super) key_id: Option<SubjectKeyIdentifier>,
+    key_id: Option<SubjectKeyIdentifier>,
+    pub(super) signed: Vec<u8>,
+    pub(super) signature: Vec<u8>,
 }
 
 impl RevocationList {
     pub fn parse(der: CertificateRevocationListDer<'static>) -> Result<RevocationList> {
-        let CertificateList { tbs_cert_list: list, .. }: CertificateList = CertificateList::from_der(&der)?;
+        let [body, _algorithm, signature] =
+            <[_; 3]>::try_from(Vec::<Any>::from_der(&der)?).map_err(|_| "it holds a damaged list")?;
+        // A list of version 1 leaves its version out, and the parser needs one.
+        let version = if body.value().first() == Some(&VERSION_2[0]) { &[][..] } else { &VERSION_2 };
+        let list: TbsCertList = Any::new(Tag::Sequence, [version, body.value()].concat())?.decode_as()?;
+        let (signed, signature) = (body.to_der()?, signature.decode_as::<BitString>()?.raw_bytes().to_vec());
         let signer = list.crl_extensions.iter().flatten().find(|it| it.extn_id == AuthorityKeyIdentifier::OID);
         let signer = signer.map(|it| AuthorityKeyIdentifier::from_der(it.extn_value.as_bytes())).transpose()?;
         let key_id = signer.and_then(|it| it.key_identifier).map(SubjectKeyIdentifier);
         let serials = list.revoked_certificates.iter().flatten().map(|it| it.serial_number.as_bytes().to_vec());
-        Ok(RevocationList { serials: serials.collect(), der, issuer: list.issuer, key_id })
+        Ok(RevocationList { serials: serials.collect(), der, issuer: list.issuer, key_id, signed, signature })
     }
 
     /// None if there is no such file. A link to nowhere is an error.
@@ -59,7 +69,7 @@ impl RevocationList {
 
     /// Whether a folder that trusts these authorities can use these lists.
     pub fn check_fit(lists: &[RevocationList], authorities: &[CertificateDer<'static>]) -> Result<()> {
-        super::files::assign_with_none_missing(lists.to_vec(), authorities).map(drop)
+        super::files::check_none_missing(&super::revoked::Revoked::by(lists, authorities)?, authorities)
     }
 
     pub fn to_pem(&self) -> String {

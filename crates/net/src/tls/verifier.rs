@@ -1,10 +1,11 @@
 //! Checks a certificate against each authority in turn.
 //!
-//! Invariant: a certificate is accepted only by an authority that has its own revocation list at hand.
+//! Invariant: a certificate is accepted only by an authority that has not revoked it.
 //!
-//! rustls finds a list by its authority's name, and the authorities that 0.1.0 and 0.2.0 made all have the same one.
+//! A certificate only names its authority, and those that 0.1.0 and 0.2.0 made all have the same name.
 
 use super::Shown;
+use super::revoked::Revoked;
 use rustls::CertificateError::{BadSignature, UnknownIssuer};
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::pki_types::{CertificateDer, ServerName, UnixTime};
@@ -14,18 +15,23 @@ use std::sync::Arc;
 
 #[derive(Debug)]
 pub struct InTurn<V: ?Sized> {
-    /// Has all the authorities and no list. It does all but judge certificates.
+    /// Has all the authorities. It does all but judge certificates.
     pub all: Arc<V>,
-    pub each: Vec<Arc<V>>,
+    pub each: Vec<(Arc<V>, Arc<Revoked>)>,
 }
 
 impl<V: ?Sized> InTurn<V> {
     /// A refusal is that of the certificate's own authority, if that is among them.
-    fn verify<T>(&self, check: impl Fn(&V) -> Result<T, Error>) -> Result<T, Error> {
+    fn verify<T>(
+        &self,
+        own: &CertificateDer,
+        issuers: &[CertificateDer],
+        check: impl Fn(&V) -> Result<T, Error>,
+    ) -> Result<T, Error> {
         let mut refusal = Error::InvalidCertificate(UnknownIssuer);
-        for one in &self.each {
+        for (one, revoked) in &self.each {
             match check(one) {
-                Ok(verified) => return Ok(verified),
+                Ok(verified) => return Ok(revoked.check([own].into_iter().chain(issuers)).map(|()| verified)?),
                 Err(error) if matches!(refusal, Error::InvalidCertificate(UnknownIssuer | BadSignature)) => {
                     refusal = error
                 }
@@ -74,7 +80,7 @@ impl ServerCertVerifier for InTurn<dyn ServerCertVerifier> {
         ocsp: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        self.verify(|one| one.verify_server_cert(own, issuers, name, ocsp, now))
+        self.verify(own, issuers, |one| one.verify_server_cert(own, issuers, name, ocsp, now))
     }
 }
 
@@ -95,7 +101,7 @@ impl ClientCertVerifier for InTurn<dyn ClientCertVerifier> {
         issuers: &[CertificateDer<'_>],
         now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        self.verify(|one| one.verify_client_cert(own, issuers, now))
+        self.verify(own, issuers, |one| one.verify_client_cert(own, issuers, now))
     }
 }
 

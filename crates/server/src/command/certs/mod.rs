@@ -9,7 +9,7 @@ mod scopes;
 use anyhow::{Context, Result, bail, ensure};
 use leasehold_flags::{self as flags, List, spelling};
 use leasehold_net::rustls::pki_types::CertificateDer;
-use leasehold_net::{Access, CertificateName, Role, Tls, pem};
+use leasehold_net::{Access, CertificateName, Credential, Role, Tls, pem};
 use leasehold_proto::{Key, Permissions};
 use rcgen::ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
 use rcgen::PublicKeyData;
@@ -27,6 +27,7 @@ const AUTHORITY_DAYS: u32 = 30 * 365;
 /// So that a certificate fits the handshake of any TLS library.
 const MAX_PREFIXES: usize = 64;
 const MAX_PREFIX_BYTES: usize = 4096;
+const LOOPBACK: [&str; 2] = ["localhost", "127.0.0.1"];
 const DAY: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(Clone, Copy, Debug, PartialEq, clap::ValueEnum)]
@@ -43,6 +44,17 @@ pub enum Holder {
     Monitor,
 }
 
+impl Holder {
+    fn role(self) -> Role {
+        match self {
+            Holder::Node => Role::Node,
+            Holder::Operator => Role::Operator,
+            Holder::Client | Holder::Gateway => Role::Client,
+            Holder::Monitor => Role::Monitor,
+        }
+    }
+}
+
 /// Issue TLS certificates, creating the cluster's authority if the folder has none
 #[derive(Debug, clap::Args)]
 pub struct Args {
@@ -55,8 +67,8 @@ pub struct Args {
     /// The certificate's name, and its folder's [default: its role]
     #[arg(long, requires = "one")]
     pub name: Option<String>,
-    /// Names or IP addresses under which a gateway, or a node's metrics, will be reached
-    #[arg(long = "host", value_parser = flags::list(clap::builder::StringValueParser::new()), default_value = "localhost,127.0.0.1")]
+    /// Names or IP addresses under which a gateway, or a node's metrics, will be reached [default: localhost,127.0.0.1]
+    #[arg(long = "host", value_parser = flags::list(clap::builder::StringValueParser::new()))]
     pub hosts: Vec<List<String>>,
     /// How long the certificates are valid
     #[arg(long, default_value_t = 730, value_parser = clap::value_parser!(u32).range(1..=i64::from(AUTHORITY_DAYS)))]
@@ -67,7 +79,7 @@ pub struct Args {
     /// Let this client use only keys that start with this. Repeat it for more prefixes
     #[arg(long = "prefix", requires = "one", value_name = "PREFIX", value_parser = spelling::parse)]
     pub prefixes: Vec<Key>,
-    /// Take over the named consumers of the certificate with this name, or at this path, which goes on working too
+    /// Take over the limits, hosts and named consumers of the certificate with this name, or at this path, which goes on working too
     #[arg(long, requires = "one", value_name = "NAME")]
     pub renews: Option<String>,
     /// Issue nothing, and add the certificate with this name, or at this path, to revoked.pem
@@ -111,9 +123,16 @@ pub fn run(args: Args) -> Result<ExitCode> {
         return register.revoke(which).map(|()| ExitCode::SUCCESS);
     }
 
-    let owner = args.renews.as_deref().map(|which| register.owner_of(which)).transpose()?;
+    let renewed = args.renews.as_deref().map(|which| register.renewed(which)).transpose()?;
+    let (mut permissions, mut hosts) = (Permissions::new(args.read_only, args.prefixes.clone()), args.hosts.concat());
+    if let Some((old, holder)) = renewed.as_ref().zip(args.role) {
+        permissions = renewed_limits(old, holder, &permissions)?;
+        hosts = if hosts.is_empty() { old.hosts.clone() } else { hosts };
+    }
+    let hosts = if hosts.is_empty() { LOOPBACK.map(String::from).into() } else { hosts };
+    let owner = renewed.map(|it| it.access.owner);
     let revoked = register.lists_for_new_folder(&authorities)?;
-    let permissions = scopes::assign(&args.dir, &home, Permissions::new(args.read_only, args.prefixes.clone()))?;
+    let permissions = scopes::assign(&args.dir, &home, permissions)?;
     let all = [Holder::Node, Holder::Operator, Holder::Client, Holder::Gateway, Holder::Monitor];
     for holder in all.into_iter().filter(|&holder| args.role.is_none_or(|role| role == holder)) {
         let role = format!("{holder:?}").to_lowercase();
@@ -121,7 +140,8 @@ pub fn run(args: Args) -> Result<ExitCode> {
         // The earlier one may be another program's, on the machine to which its folder has moved.
         let apart = || register.knows(name).then(|| format!("{name}-{:08x}", rand::random::<u32>()).into());
         let (owner, key) = (owner.clone().or_else(apart), new_key()?);
-        let certificate = leaf(holder, name, owner.as_deref(), &permissions, &args)?.signed_by(&key, &issuer)?;
+        let certificate =
+            leaf(holder, name, owner.as_deref(), &permissions, &hosts, args.days)?.signed_by(&key, &issuer)?;
         let (folder, pem, key) = (args.dir.join(name), certificate.pem(), key.serialize_pem());
         // A folder that is cut short lacks its key, and not its list.
         let mut files = Vec::from_iter(revoked.as_deref().map(|lists| (Tls::REVOKED_FILE, lists)));
@@ -131,6 +151,24 @@ pub fn run(args: Args) -> Result<ExitCode> {
         println!("{}: {role}, valid for {} days. Pass this folder as --tls.", folder.display(), args.days);
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// A renewal keeps each limit that is not `given`, and allows no more than the old certificate.
+fn renewed_limits(old: &Credential, holder: Holder, given: &Permissions) -> Result<Permissions> {
+    let (had, refusal) = (&old.access.permissions, "a renewal may allow no more");
+    ensure!(
+        holder.role() <= old.access.role && (holder == Holder::Client || !had.is_limited()),
+        "{:?} has a lesser role, and {refusal}: give its --role, or leave --renews out",
+        old.name
+    );
+    ensure!(
+        given.prefixes().iter().all(|prefix| had.read(prefix).is_ok()),
+        "{:?} has narrower prefixes, and {refusal}: leave --prefix out, or --renews",
+        old.name
+    );
+    let prefixes = if given.prefixes().is_empty() { had.prefixes() } else { given.prefixes() };
+    let limits = Permissions::new(given.is_read_only() || had.is_read_only(), prefixes.into());
+    Ok(limits.with_scope(had.scope()).filter(|it| it.prefixes() == had.prefixes()).unwrap_or(limits))
 }
 
 /// P-256 is as strong as the handshake's key exchange, and takes a fraction of the time of rcgen's default, P-384.
@@ -160,18 +198,13 @@ fn leaf(
     name: &str,
     owner: Option<&str>,
     permissions: &Permissions,
-    args: &Args,
+    hosts: &[String],
+    days: u32,
 ) -> Result<CertificateParams> {
-    let (role, listens) = match holder {
-        Holder::Node => (Role::Node, true),
-        Holder::Operator => (Role::Operator, false),
-        Holder::Client => (Role::Client, false),
-        Holder::Gateway => (Role::Client, true),
-        Holder::Monitor => (Role::Monitor, false),
-    };
+    let (role, listens) = (holder.role(), matches!(holder, Holder::Node | Holder::Gateway));
     let mut names = vec![role.dns_name().to_owned()];
-    names.extend(args.hosts.iter().flatten().filter(|_| listens).cloned());
-    let mut params = named(CertificateParams::new(names)?, name, args.days);
+    names.extend(hosts.iter().filter(|_| listens).cloned());
+    let mut params = named(CertificateParams::new(names)?, name, days);
     for uri in Access::limit_names(permissions).into_iter().chain(owner.map(Access::owner_name)) {
         params.subject_alt_names.push(SanType::URI(uri.try_into()?));
     }

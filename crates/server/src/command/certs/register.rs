@@ -14,7 +14,6 @@ use rcgen::{CertificateRevocationListParams, Issuer, KeyIdMethod, KeyPair, Revok
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::time::SystemTime;
 
 /// In the authority's folder: a file for each certificate that it has issued.
@@ -142,17 +141,22 @@ impl<'a> Register<'a> {
 
     /// `which` is as for [`Register::revoke`], or is the owner itself, as a refused watch names it.
     /// The certificate may be revoked, and at a path it may be another authority's.
-    pub fn owner_of(&self, which: &str) -> Result<Arc<str>> {
-        let owner = |it: &Certificate| anyhow::Ok(Credential::read(&it.der).map_err(plain)?.access.owner);
+    pub fn renewed(&self, which: &str) -> Result<Credential> {
+        let read = |it: &Certificate| Credential::read(&it.der).map_err(plain);
         if let Some(found) = Certificate::at_path(which)? {
-            return owner(&found);
+            return read(&found);
         }
-        let named = self.issued.values().filter(|it| it.goes_by(which));
-        let mut owners = named.map(owner).collect::<Result<BTreeSet<_>>>()?;
-        ensure!(owners.len() < 2, "several certificates are named {which:?}: give --renews the path of its cert.pem");
-        owners.pop_first().with_context(|| {
+        let has_name = self.issued.values().any(|it| it.name == which);
+        let named = self.issued.values().filter(|it| if has_name { it.name == which } else { it.goes_by(which) });
+        let mut all = named.map(read).collect::<Result<Vec<_>>>()?;
+        let one = all.pop().with_context(|| {
             format!("no certificate is known as {which:?}: give --renews its --name, or the path of its cert.pem")
-        })
+        })?;
+        ensure!(
+            all.iter().all(|it| it.access == one.access && it.hosts == one.hosts),
+            "several certificates are named {which:?}: give --renews the path of its cert.pem"
+        );
+        Ok(one)
     }
 
     fn find(&self, which: &str) -> Result<Certificate> {
