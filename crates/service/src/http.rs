@@ -1,4 +1,6 @@
 //! A small HTTP listener for metrics and health checks, on a thread of its own.
+//!
+//! Invariant: it always accepts, so connections that say nothing keep no probe waiting.
 
 use crate::audit::{Act, Who};
 use anyhow::{Context, Result};
@@ -11,14 +13,17 @@ use hyper::{Request, Response};
 use hyper_util::rt::TokioIo;
 use leasehold_net::{Shown, Tls};
 use leasehold_proto::Permissions;
+use std::cmp::Reverse;
+use std::collections::HashMap;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Semaphore;
+use tokio::task::JoinHandle;
 
-const MAX_CONNECTIONS: usize = 64;
+const MAX_CONNECTIONS: usize = 128;
 /// For a connection, which carries one request.
 const PATIENCE: Duration = Duration::from_secs(10);
 
@@ -51,24 +56,50 @@ where
     let listener = std::net::TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
     listener.set_nonblocking(true)?;
     let bound = listener.local_addr()?;
-    let (page, room) = (Arc::new(page), Arc::new(Semaphore::new(MAX_CONNECTIONS)));
+    let (page, mut open) = (Arc::new(page), Vec::<Connection>::new());
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let listener = {
         let _inside = runtime.enter();
         TcpListener::from_std(listener)?
     };
     let accept = async move {
-        while let Ok(place) = room.clone().acquire_owned().await {
-            let Ok((socket, _)) = listener.accept().await else {
+        loop {
+            let Ok((socket, from)) = listener.accept().await else {
                 tokio::time::sleep(Duration::from_millis(100)).await;
                 continue;
             };
-            let exchange = tokio::time::timeout(PATIENCE, secure(socket, tls.clone(), page.clone()));
-            tokio::spawn(async move { drop((exchange.await, place)) });
+            make_room(&mut open);
+            let (has_asked, page) = (Arc::new(AtomicBool::new(false)), page.clone());
+            let asked = has_asked.clone();
+            let noting = move |path, visitor| {
+                asked.store(true, Relaxed);
+                page(path, visitor)
+            };
+            let exchange = tokio::time::timeout(PATIENCE, secure(socket, tls.clone(), noting));
+            open.push(Connection { from: from.ip(), has_asked, task: tokio::spawn(async { drop(exchange.await) }) });
+            // A request that has arrived is read before the next connection can take its place.
+            tokio::task::yield_now().await;
         }
     };
     std::thread::Builder::new().name("http".to_owned()).spawn(move || runtime.block_on(accept))?;
     Ok(bound)
+}
+
+struct Connection {
+    from: IpAddr,
+    has_asked: Arc<AtomicBool>,
+    task: JoinHandle<()>,
+}
+
+/// Closes one connection of the host that has most: its oldest that has asked for nothing, or else its oldest.
+fn make_room(open: &mut Vec<Connection>) {
+    open.retain(|it| !it.task.is_finished());
+    if open.len() >= MAX_CONNECTIONS {
+        let mut counts = HashMap::<_, usize>::new();
+        open.iter().for_each(|it| *counts.entry(it.from).or_default() += 1);
+        let claim = |&at: &usize| (Reverse(counts[&open[at].from]), open[at].has_asked.load(Relaxed));
+        open.remove((0..open.len()).min_by_key(claim).expect("it is full")).task.abort();
+    }
 }
 
 /// What a caller may see.
@@ -99,7 +130,7 @@ impl Visitor {
 async fn secure<F: Future<Output = Page>>(
     socket: TcpStream,
     tls: Option<Tls>,
-    page: Arc<impl Fn(String, Visitor) -> F>,
+    page: impl Fn(String, Visitor) -> F,
 ) -> Result<()> {
     const TLS_HANDSHAKE: u8 = 22;
     let mut first = [0];
@@ -125,7 +156,7 @@ async fn answer<F: Future<Output = Page>>(
     stream: impl AsyncRead + AsyncWrite + Unpin,
     stranger: Arc<Who>,
     visitor: Visitor,
-    page: Arc<impl Fn(String, Visitor) -> F>,
+    page: impl Fn(String, Visitor) -> F,
 ) -> Result<()> {
     let service = hyper::service::service_fn(|request: Request<Incoming>| {
         let page =
@@ -155,4 +186,18 @@ fn is_local(host: &[u8]) -> bool {
 fn only_localhost_and_addresses_are_local() {
     assert!(["localhost:80", "127.0.0.1", "[::1]:80"].iter().all(|host| is_local(host.as_bytes())));
     assert!(!["shop.example", "localhost.example:80", ""].iter().any(|host| is_local(host.as_bytes())));
+}
+
+/// No connection times out while the test runs, so the probe is answered only if one makes way.
+#[test]
+fn connections_that_say_nothing_make_way_for_a_probe() {
+    use std::io::{Read, Write};
+    let address = serve(([127, 0, 0, 1], 0).into(), None, async |_, _| Page::text(StatusCode::OK, "ok")).unwrap();
+    let connect = || std::net::TcpStream::connect_timeout(&address, PATIENCE / 2).unwrap();
+    let _silent = Vec::from_iter((0..MAX_CONNECTIONS + 20).map(|_| connect()));
+    let (mut probe, mut answer) = (connect(), String::new());
+    probe.set_read_timeout(Some(PATIENCE / 2)).unwrap();
+    probe.write_all(b"GET /ready HTTP/1.1\r\nHost: localhost\r\n\r\n").unwrap();
+    probe.read_to_string(&mut answer).unwrap();
+    assert!(answer.starts_with("HTTP/1.1 200"), "{answer}");
 }
