@@ -63,6 +63,8 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 - [congested-links](congested-links.md): A follower replaces a congested leader after proving its own link.
 - [one-owner-of-health](one-owner-of-health.md): One module judges a node's health and picks a successor.
 - [steal-time](steal-time.md): A leader steps down if its host keeps taking its processor time.
+- [no-zone-commits-alone](no-zone-commits-alone.md): A lost zone's replicas stay missing until an operator gives the zone up.
+- [revocation-by-lookup](revocation-by-lookup.md): A verified certificate is looked up in all the lists that the process has seen.
 - [regions](regions.md): The operator lists the zones that should lead, and distance is no slowness.
 - [one-ranking](one-ranking.md): One measure and one ranking choose every leader, in place of the earlier rules for slow nodes.
 - [leaders-follow-capacity](leaders-follow-capacity.md): Where every host takes time, a group goes to the node that has room for it.

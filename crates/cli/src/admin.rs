@@ -6,6 +6,7 @@ mod copies;
 use crate::inspect::formats::{describe, of_cluster};
 use crate::inspect::health::names;
 use crate::inspect::survey::{Survey, node_status};
+use crate::inspect::zones;
 use crate::output::{self, count};
 use crate::spelling::spell;
 use crate::target::{Dialler, Target};
@@ -32,7 +33,7 @@ pub enum Admin {
         #[arg(long)]
         no_wait: bool,
     },
-    /// Make the cluster forget a drained node
+    /// Make the cluster forget a drained node. If all of a zone is being drained, this gives that zone up
     RemoveNode(NodeArgs),
     /// Say which zones should lead, where zones are far apart. Repeated, it forgives their nodes' past failures
     LeadFrom {
@@ -153,12 +154,19 @@ fn drain(dialler: &Dialler, address: &str, no_wait: bool) -> Result<String> {
     if no_wait {
         return Ok(format!("Draining {address}: see `leasehold status`."));
     }
+    await_drain(dialler, node, address)?;
+    Ok(format!("{address} has no replicas left. Run `leasehold remove-node {address}`."))
+}
+
+fn await_drain(dialler: &Dialler, node: NodeId, address: &str) -> Result<()> {
     let (mut shown, mut moved_at, mut copies) = (None, Instant::now(), copies::Copies::default());
     loop {
         let survey = Survey::take(dialler)?;
         let left = Vec::from_iter(survey.map.groups().filter(|&group| survey.map.replicas(group).contains(&node)));
         if left.is_empty() {
-            return Ok(format!("{address} has no replicas left. Run `leasehold remove-node {address}`."));
+            return Ok(());
+        } else if let Some(zone) = survey.map.deserted_zone(node).filter(|_| moved_at.elapsed() > STARTING) {
+            bail!("{address} is being drained, but its replicas cannot move. {}", zones::deserted(zone, address));
         }
         if shown.replace(left.len()) != Some(left.len()) {
             output::note(format_args!("{} left on {address}", count(left.len(), "replica")));
@@ -178,12 +186,19 @@ fn drain(dialler: &Dialler, address: &str, no_wait: bool) -> Result<String> {
 }
 
 fn remove(dialler: &Dialler, address: &str) -> Result<String> {
-    tell_meta(dialler, Command::RemoveNode { node: find(dialler, address)? })?;
+    let node = find(dialler, address)?;
+    let gives_zone_up = Survey::take(dialler)?.map.deserted_zone(node).is_some();
+    if let Err(refusal) = tell_meta(dialler, Command::RemoveNode { node }) {
+        ensure!(gives_zone_up, refusal);
+        output::note(format_args!("{refusal}"));
+        await_drain(dialler, node, address)?;
+        tell_meta(dialler, Command::RemoveNode { node })?;
+    }
     Ok(format!("Removed {address}. Stop it, and delete its folder."))
 }
 
 fn lead_from(dialler: &Dialler, zones: Vec<String>) -> Result<String> {
-    let words = crate::inspect::zones::in_words(&Vec::from_iter(zones.iter().map(spell)));
+    let words = zones::in_words(&Vec::from_iter(zones.iter().map(spell)));
     // A node of an earlier build could not read the command, and so could not say why it refuses.
     format::require(8, of_cluster(&Survey::take(dialler)?)).map_err(anyhow::Error::msg)?;
     tell_meta(dialler, Command::LeadFrom(format::New(zones)))?;

@@ -36,6 +36,32 @@ fn a_cluster_is_not_healthy_until_its_replicas_have_spread_over_the_zones() {
 }
 
 #[test]
+fn a_lost_zones_replicas_move_into_another_only_once_its_nodes_are_removed() {
+    let (dir, nodes) = (tempfile::tempdir().unwrap(), [(); 4].map(|()| free_address()));
+    let [lost, _others @ ..] = [0, 1, 2, 3].map(|at| {
+        let mut command = std::process::Command::new(BINARY);
+        command.args(["node", "--cores", "1", "--zone", ["a", "b", "c", "c"][at], "--listen", &nodes[at]]);
+        command.args(["--dead-after", "2s", "--dir"]).arg(dir.path().join(at.to_string()));
+        command.stdout(Stdio::null()).stderr(Stdio::null());
+        Process::spawn(command).unwrap()
+    });
+    assert!(run(&["init", "--nodes", &nodes.join(","), "--shards", "2"]).status.success());
+    let ask = |line: &[&str]| {
+        let ran = run(&[line, &["--endpoints", &nodes[1]]].concat());
+        (ran.status.success(), String::from_utf8([ran.stdout, ran.stderr].concat()).unwrap())
+    };
+    eventually("it is healthy", || ask(&["status"]).1.contains("is healthy"));
+    drop(lost);
+
+    let (has_drained, said) = ask(&["drain-node", &nodes[0]]);
+    assert!(!has_drained && said.contains("Add a node in zone a or in a new one"), "{said}");
+    assert!(ask(&["status"]).1.contains("its replicas cannot move"));
+    let (is_removed, said) = ask(&["remove-node", &nodes[0]]);
+    assert!(is_removed && said.contains("zone a is given up"), "{said}");
+    eventually("two zones are as good as it gets", || ask(&["status"]).1.contains("is healthy"));
+}
+
+#[test]
 fn leaders_go_to_the_zone_that_the_operator_names_and_a_wrong_list_changes_nothing() {
     let dir = tempfile::tempdir().unwrap();
     let (nodes, metrics) = ([(); 3].map(|()| free_address()), free_address());

@@ -76,6 +76,7 @@ fn replacement(map: &ClusterMap, usage: &Usage, last: &LastFollower) -> Option<N
         return None;
     }
     let staying = Vec::from_iter(replicas.iter().copied().filter(|&id| id != last.id));
+    let most_clashes = if map.keeps_zones_apart() { 0 } else { map.zone_clashes(last.id, &staying) };
     let fits = |&id: &NodeId| {
         let arriving = || map.moves.iter().filter(|it| it.to == id).map(|it| it.group);
         let needed = arriving().chain([group]).map(|group| room_for(usage, group)).sum::<u64>();
@@ -83,7 +84,7 @@ fn replacement(map: &ClusterMap, usage: &Usage, last: &LastFollower) -> Option<N
             && map.node(id).is_some_and(|node| !node.draining)
             && arriving().count() < MAX_ARRIVING
             && usage.space(id).is_some_and(|space| space.spare > needed)
-            && map.zone_clashes(id, &staying) <= map.zone_clashes(last.id, &staying)
+            && map.zone_clashes(id, &staying) <= most_clashes
             && map.rank(id) == map.rank(last.id)
     };
     let mut held = BTreeMap::from_iter(last.quicker.iter().copied().filter(fits).map(|id| (id, 0)));

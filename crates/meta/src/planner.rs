@@ -1,6 +1,8 @@
 //! Decides where replicas should move: apart by zone, off disks that are nearly full, into the zones that should lead, and then
 //! evenly by number.
 //!
+//! Invariant: while the cluster has three zones, no move gives one of them a group's majority. A lost zone's replicas stay missing.
+//!
 //! It runs on the meta leader's loop, so a pass compares each group with a short list of nodes and not with all,
 //! and starts a bounded number of moves.
 
@@ -66,6 +68,7 @@ struct Hosts {
     usual_room: u64,
     /// Those of the map's list that have a node.
     lead_zones: Vec<usize>,
+    keeps_zones_apart: bool,
     shortlist: Vec<Host>,
 }
 
@@ -96,7 +99,8 @@ impl Hosts {
         let open = by_id.values().filter(|host| !host.draining && !health.silent.contains(&host.id));
         let open = open.map(|host| host.order(usual_room)).collect();
         let lead_zones = map.lead_zones().iter().filter_map(|zone| zones.get(zone.as_str()).copied()).collect();
-        let mut hosts = Hosts { open, usual_room, lead_zones, by_id, shortlist: Vec::new() };
+        let keeps_zones_apart = map.keeps_zones_apart();
+        let mut hosts = Hosts { open, usual_room, lead_zones, keeps_zones_apart, by_id, shortlist: Vec::new() };
         hosts.draw_up_shortlist();
         hosts
     }
@@ -140,25 +144,34 @@ impl Hosts {
             return None;
         }
         let hosts: Vec<&Host> = replicas.iter().map(|id| &self.by_id[id]).collect();
+        // Of `host` in the place of `from`.
+        let clashes = |from: &Host, host: &Host| {
+            hosts.iter().filter(|other| other.id != from.id && other.zone == host.zone && host.zone != 0).count()
+        };
+        let is_crowded = |from: &Host, host: &Host| self.keeps_zones_apart && clashes(from, host) > 0;
         // Lower is better: first for clashes of zones, then for the disk, the zone's rank and the load.
         let rank = |from: &Host, host: &Host| {
-            let clashes = hosts.iter().filter(|other| other.id != from.id && other.zone == host.zone && host.zone != 0);
             let load = match (group, from.is_reserved, host.is_reserved) {
                 // It stays, and the shards leave.
                 (META, true, _) => 0,
                 (_, _, true) => usize::MAX,
                 _ => host.load + usize::from(host.id != from.id),
             };
-            let clashes = clashes.count();
+            let clashes = clashes(from, host);
             (clashes, host.needs_relief && room > 0, zone_cost(clashes, host.rank), load)
         };
         let has_room = |to: &Host| if repairing { room < to.space.free } else { room < to.space.spare && !to.is_slow };
-        let fits = |to: &&Host| !replicas.contains(&to.id) && has_room(to);
-        let best = |from| self.shortlist.iter().filter(fits).min_by_key(|to| (room >= to.space.spare, rank(from, to)));
+        let best = |from| {
+            let fits = |to: &&Host| !replicas.contains(&to.id) && has_room(to) && !is_crowded(from, to);
+            self.shortlist.iter().filter(fits).min_by_key(|to| (room >= to.space.spare, rank(from, to)))
+        };
         let (from, to) = if repairing {
-            let dead = hosts.iter().find(|host| health.dead.contains(&host.id));
-            let from = *dead.or(hosts.iter().find(|host| host.draining))?;
-            (from, best(from)?)
+            let need = |host: &Host| (health.dead.contains(&host.id), host.draining, is_crowded(host, host));
+            let urgent = hosts.iter().filter(|host| need(host) != (false, false, false));
+            let offers = urgent.rev().filter_map(|&from| Some((from, best(from)?)));
+            // Of two that share a zone, the one that goes is silent or the fuller.
+            let crowding = |it: &Host| is_crowded(it, it).then(|| (health.silent.contains(&it.id), rank(it, it)));
+            offers.max_by_key(|(from, _)| (need(from), crowding(from)))?
         } else {
             let offers = hosts.iter().filter_map(|&from| Some((from, best(from)?)));
             offers.filter(|(from, to)| rank(from, to) < rank(from, from)).max_by_key(|(from, _)| rank(from, from))?
@@ -184,12 +197,12 @@ impl Host {
 pub fn plan(map: &mut ClusterMap, health: &Health, usage: &Usage, arrived: &[Move]) {
     let epoch = map.epoch + 1;
     // A node that is drained may answer and yet take no copy, as when its disk hangs.
-    let is_drained = |id| map.nodes.iter().any(|node| node.id == id && node.draining);
-    for doomed in map.moves.iter_mut().filter(|under_way| under_way.from != under_way.to) {
-        if health.dead.contains(&doomed.to) || is_drained(doomed.to) {
-            (doomed.from, doomed.epoch) = (doomed.to, epoch);
-        }
-    }
+    let is_drained = |id| map.node(id).is_some_and(|node| node.draining);
+    // An earlier release planned those, and so does a cluster until it has its third zone.
+    let crowds = |it: &Move| map.zone_clashes(it.to, &staying_replicas(map, it.group)) > 0 && map.keeps_zones_apart();
+    let is_doomed = |it: &Move| it.from != it.to && (health.dead.contains(&it.to) || is_drained(it.to) || crowds(it));
+    let moves = map.moves.iter().map(|&it| if is_doomed(&it) { Move { from: it.to, epoch, ..it } } else { it });
+    map.moves = moves.collect();
     let (mut hosts, most) = (Hosts::new(map, health, usage, arrived), map.moves.len() + MOVES_IN_PASS);
     let mut moving: BTreeSet<GroupId> = map.moves.iter().map(|under_way| under_way.group).collect();
     moving.extend(pinned_groups(map));
@@ -321,16 +334,62 @@ mod tests {
         }
     }
 
+    fn dead(nodes: &[NodeId]) -> Health {
+        Health { silent: nodes.into(), dead: nodes.into(), slow: vec![] }
+    }
+
+    /// As an operator gives a zone up. The replicas have yet to move.
+    fn give_up(map: &mut ClusterMap, nodes: &[NodeId]) {
+        nodes.iter().for_each(|&node| command(map, Command::Drain { node }).unwrap());
+        assert!(command(map, Command::RemoveNode { node: nodes[0] }).is_err());
+    }
+
     #[test]
-    fn a_lost_zone_is_rebuilt_away_from_the_zone_that_leads_and_gets_its_replicas_back() {
-        for (lost, expected) in [(1, "bcc"), (2, "acc"), (3, "abb")] {
+    fn neither_the_death_nor_the_drain_of_a_zone_gives_another_a_majority() {
+        for lost in [[1, 4], [2, 5], [3, 6]] {
             let mut map = cluster(&["a", "b", "c"].repeat(2), 12);
+            lead_from(&mut map, "abc");
+            settle(&mut map, &dead(&lost));
+            assert_eq!(zones(&map), ["abc"]);
+            lost.into_iter().for_each(|node| command(&mut map, Command::Drain { node }).unwrap());
+            [dead(&lost), Health::default()].iter().for_each(|health| settle(&mut map, health));
+            assert_eq!(zones(&map), ["abc"]);
+            add(&mut map, "d");
+            settle(&mut map, &dead(&lost));
+            assert!(held(&map, 7) == 13 && map.crowded_groups().is_empty());
+        }
+    }
+
+    #[test]
+    fn a_replica_that_cannot_be_rebuilt_holds_up_no_drain_in_another_zone() {
+        let mut map = cluster(&["a", "b", "c"].repeat(2), 12);
+        command(&mut map, Command::Drain { node: 2 }).unwrap();
+        settle(&mut map, &dead(&[1, 4]));
+        assert_eq!([2, 5].map(|id| held(&map, id)), [0, 13]);
+    }
+
+    #[test]
+    fn a_zone_that_is_removed_is_rebuilt_away_from_the_zone_that_leads_and_a_new_one_gets_its_replicas() {
+        for (lost, zone, expected) in [(1, "a", "bcc"), (2, "b", "acc"), (3, "c", "abb")] {
+            let (mut map, lost) = (cluster(&["a", "b", "c"].repeat(2), 12), [lost, lost + 3]);
             lead_from(&mut map, "ab");
-            settle(&mut map, &Health { silent: vec![lost, lost + 3], dead: vec![lost, lost + 3], slow: vec![] });
+            give_up(&mut map, &lost);
+            settle(&mut map, &dead(&lost));
             assert_eq!(zones(&map), [expected]);
-            settle(&mut map, &Health::default());
+            lost.into_iter().for_each(|node| command(&mut map, Command::RemoveNode { node }).unwrap());
+            // A node that is only silent holds up the balance, and not this.
+            [zone, "c"].into_iter().for_each(|zone| add(&mut map, zone));
+            settle(&mut map, &Health { silent: vec![8], ..Health::default() });
             assert_eq!(zones(&map), ["abc"]);
         }
+    }
+
+    #[test]
+    fn a_rebuild_beside_another_replica_that_an_earlier_release_began_is_called_off() {
+        let mut map = cluster(&["a", "b", "c", "c"], 1);
+        (map.shards[0], map.moves) = (vec![1, 2, 3, 4], vec![Move { group: 0, from: 1, to: 4, epoch: 1 }]);
+        settle(&mut map, &dead(&[1]));
+        assert_eq!(BTreeSet::from_iter(&map.shards[0]), BTreeSet::from([&1, &2, &3]));
     }
 
     #[test]
@@ -354,8 +413,9 @@ mod tests {
     }
 
     #[test]
-    fn a_lost_zone_is_rebuilt_only_as_far_as_the_other_disks_allow() {
+    fn a_zone_that_is_removed_is_rebuilt_only_as_far_as_the_other_disks_allow() {
         let mut map = cluster(&["a", "b", "c", "a", "b", "c"], 12);
+        give_up(&mut map, &[3, 6]);
         settle_on_disks(&mut map, &Health { silent: vec![3, 6], dead: vec![3, 6], slow: vec![] }, |_| 95);
         assert_eq!(held(&map, 3) + held(&map, 6), 4);
     }

@@ -521,6 +521,9 @@ fn zone_problem(zone: &str) -> (String, String) {
 fn node_problem(survey: &Survey, node: &Node) -> Option<Problem> {
     let address = &node.address;
     let (what, advice) = match &survey.nodes[&node.id] {
+        _ if let Some(zone) = survey.map.deserted_zone(node.id).filter(|_| node.replicas > 0) => {
+            ("is being drained, but its replicas cannot move.".into(), zones::deserted(zone, address))
+        }
         &Err(Absence::Refused(Refusal::Format { known, .. })) if known < survey.map.format => (
             format!("runs a build of format {known}, and the cluster has format {}.", survey.map.format),
             "Restart it with the new build.".into(),
@@ -542,7 +545,7 @@ fn node_problem(survey: &Survey, node: &Node) -> Option<Problem> {
         Err(Absence::Down(reason)) => (
             format!("is down: {reason}."),
             format!(
-                "Start it again. If it is gone for good, add another node and run `leasehold drain-node {address}`."
+                "Start it again. If it is gone for good, add another node in its zone and run `leasehold drain-node {address}`."
             ),
         ),
         Ok(status) if status.overloaded => {

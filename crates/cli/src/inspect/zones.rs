@@ -45,6 +45,15 @@ pub fn problem(survey: &Survey) -> Option<Problem> {
     })
 }
 
+/// What to do about a node of a [deserted](leasehold_proto::ClusterMap::deserted_zone) zone.
+pub fn deserted(zone: &str, address: &str) -> String {
+    format!(
+        "Add a node in zone {} or in a new one, since no zone may get two of a shard's replicas. To go on with two zones, where \
+         the loss of one can lose commits, run `leasehold remove-node {address}`.",
+        spell(zone)
+    )
+}
+
 pub fn print(zones: &[Zone], lead_from: &[String]) -> std::io::Result<()> {
     if lead_from.is_empty() && zones.iter().flat_map(|it| it.round_trips_us.values()).all(|&took| took <= NEAR_MICROS) {
         return Ok(());

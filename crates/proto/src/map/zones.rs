@@ -1,12 +1,31 @@
-//! Which groups would stop with one zone.
+//! Keeps groups from resting on one zone.
 
 use super::ClusterMap;
-use crate::GroupId;
+use crate::{GroupId, NodeId};
 use std::collections::BTreeMap;
 
 impl ClusterMap {
+    /// How many zones it has, whether or not they answer. A node without a zone is one of its own, until it is drained.
+    fn zone_count(&self) -> usize {
+        let zones =
+            count(self.nodes.iter().filter(|it| !it.zone.is_empty() || !it.draining).map(|it| it.zone.as_str()));
+        zones.into_iter().map(|(zone, nodes)| if zone.is_empty() { nodes } else { 1 }).sum()
+    }
+
+    /// Whether no replica may move into the zone of another of its group. Those two would commit alone.
+    pub fn keeps_zones_apart(&self) -> bool {
+        self.zone_count() >= 3
+    }
+
+    /// The zone of a node whose replicas have nowhere to go: it is one of three, and all its nodes are being drained.
+    pub fn deserted_zone(&self, node: NodeId) -> Option<&str> {
+        let zone = self.node(node).map(|it| it.zone.as_str()).filter(|zone| !zone.is_empty())?;
+        let is_deserted = self.nodes.iter().all(|it| it.zone != zone || it.draining);
+        (is_deserted && self.zone_count() == 3 && self.meta.len() > 1).then_some(zone)
+    }
+
     /// The groups that would lose their majority with one zone, each with that zone, although there are nodes enough
-    /// elsewhere. That is so after a zone has been away for long, until the replicas have moved back.
+    /// elsewhere. That is so once a cluster has got its third zone, until the replicas have spread.
     pub fn crowded_groups(&self) -> Vec<(GroupId, &str)> {
         let open = count(self.nodes.iter().filter(|node| !node.draining).map(|node| node.zone.as_str()));
         let crowded = |group| {

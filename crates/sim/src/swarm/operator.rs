@@ -26,7 +26,7 @@ impl Run {
                 self.world.admit(spare);
                 Command::AddNode { address: address(spare), zone: self.mix.setup.zone(spare) }
             }
-            0 if node.id > 1 => Command::AddNode { address: node.address, zone: node.zone },
+            0 if node.id > 1 => Command::AddNode { address: node.address, zone: self.mix.setup.zone(node.id) },
             2 => Command::RemoveNode { node: 1 },
             _ => Command::Drain { node: if self.world.rng.random() { 1 } else { node.id } },
         };

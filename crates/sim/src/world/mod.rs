@@ -23,6 +23,7 @@ mod session;
 mod sickness;
 mod upgrade;
 mod witness;
+mod zones;
 
 #[cfg(test)]
 pub use app::FIRST_ID;

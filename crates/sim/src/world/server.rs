@@ -375,6 +375,10 @@ impl World {
                         self.servers[id as usize - 1].node.as_ref().and_then(Reactors::map).expect("it has a map");
                     if map.epoch > self.history.map.epoch {
                         self.history.map = map.clone();
+                        if let Some(it) = super::zones::crowding_move(map) {
+                            self.findings
+                                .broken(crate::check::Promise::Durable, format!("{it:?} gives one zone a majority"));
+                        }
                     }
                     let moved = self.timeline.place(map, self.now);
                     (0..moved).for_each(|_| self.findings.tally.count("replicas moved"));
