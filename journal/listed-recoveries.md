@@ -1,5 +1,7 @@
 # The map lists every recovery
 
+The cluster is now [always renamed](bugs/recovery-keeps-the-name.md), which this entry rejected.
+
 **Problem.** Two disks that an unsafe recovery gave up are a majority, and cannot tell the recovery from a cut. Three fixes each taught somebody else to stop them: [other nodes' memory of terms](bugs/given-up-disks-serve.md), [the shards' fences](bugs/given-up-disks-and-late-nodes.md) and [far later timestamps](bugs/given-up-oracle-advanced.md).
 Each acted only after the old leader had begun to serve, and each left a window. Wall clocks [decided between two recoveries](bugs/recoveries-out-of-order.md). Four tests were expected to fail.
 

@@ -55,7 +55,13 @@ impl Shop {
     }
 
     async fn connect(&self, timeout: Duration) -> leasehold::Result<Client> {
-        Client::builder().timeout(timeout).connect(self.cluster.endpoints()).await
+        let status = self.operator.status().unwrap();
+        let name = status["cluster"].as_str();
+        name.into_iter()
+            .fold(Client::builder(), |it, name| it.cluster(name))
+            .timeout(timeout)
+            .connect(self.cluster.endpoints())
+            .await
     }
 
     /// Commits ten orders at a time.
@@ -88,6 +94,8 @@ impl Shop {
 
     #[track_caller]
     fn assert_serves(&mut self) {
+        // An unsafe recovery names the cluster only as it ends.
+        assert_eq!(self.operator.wait_until(PATIENCE, |status| status["serving"] == true).unwrap(), None);
         assert!(self.audit(PATIENCE), "no answer: {}", self.operator.status().unwrap()["problems"]);
         self.sell(1);
     }
@@ -184,6 +192,32 @@ fn an_empty_disk_and_an_unproven_one_wait_for_an_operator() {
     assert!(status["healthy"] == false && status["problems"].to_string().contains("waits for an operator"), "{status}");
     assert!(shop.operator.run(&["accept-risk", &shop.cluster.node(A).address, "--yes"]).unwrap());
     shop.assert_b_is_rebuilt();
+}
+
+#[test]
+fn no_unsafe_recovery_gives_up_a_node_that_is_running_but_cut_off() {
+    let mut shop = Shop::open();
+    let copy = shop.dir.path().join("copy");
+    shop.cluster.kill(B);
+    disks::copy(&shop.folder(B), &copy).unwrap();
+    shop.cluster.restart(B).unwrap();
+    shop.assert_heals();
+    shop.cluster.kill(A);
+    shop.sell(3);
+    shop.cluster.kill(B);
+    disks::empty(&shop.folder(A)).unwrap();
+    disks::copy(&copy, &shop.folder(B)).unwrap();
+    shop.cluster.isolate(C, Flow::Drop, Flow::Drop);
+    [A, B].into_iter().for_each(|node| shop.cluster.restart(node).unwrap());
+    let asks = |status: &serde_json::Value| status["problems"].to_string().contains("waits for an operator");
+    assert_eq!(shop.operator.wait_until(PATIENCE, asks).unwrap(), None);
+
+    let address = shop.cluster.node(B).address.clone();
+    let refusal = shop.operator.refusal(&["accept-risk", &address, "--yes"]).unwrap().expect("C is given up");
+    assert!(refusal.contains(&format!("{} is running", shop.cluster.node(C).address)), "{refusal}");
+    shop.cluster.heal();
+    assert!(shop.operator.run(&["accept-risk", &address, "--yes"]).unwrap());
+    shop.assert_serves();
 }
 
 /// C has heard of the image's start, so it takes the true folder for old. The unsafe recovery loses no commit, and ends the holds.

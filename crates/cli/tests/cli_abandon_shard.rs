@@ -65,12 +65,14 @@ fn the_sound_shard_serves_and_the_other_is_restored_once_its_last_store_is_given
     assert!(site.ok(&["abandon-shard", "--shard", "1", "--yes"]).contains("Shard 1 is empty now"));
     eventually(|| site.run(&["status"]), |ran| ran.code == 0);
     unsafe_recovery.wait().unwrap();
+    site.take_up_name();
     assert!(site.refused(&["abandon-shard", "--shard", "1", "--yes"]).contains("has a store of shard 1"));
     let rows = |keys: &[&str], changed: &[(&str, &str)]| {
         let value = |key| changed.iter().find(|(it, _)| *it == key).map_or("paid", |(_, value)| value);
         String::from_iter(keys.iter().map(|&key| format!("{key}\t{}\n", value(key))))
     };
     assert_eq!(buyer.ask("commit")["ok"], false);
+    let mut buyer = site.shell(&[]);
     let found = String::from_iter(sound.iter().map(|key| format!("{key}\t{}", site.ok(&["get", key]))));
     assert_eq!(found, rows(&sound, &[(sound[0], "refunded")]));
     lost.iter().for_each(|key| assert_eq!(site.report(&["get", key])["kind"], "damaged", "{key} was sold"));

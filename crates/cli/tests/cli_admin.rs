@@ -172,6 +172,7 @@ fn only_an_explicit_yes_accepts_the_risk_of_an_empty_disk() {
     assert_eq!(site.run(&["status"]).code, 1);
     assert!(site.ok(&["accept-risk", &wiped.address, "--yes"]).contains("the repair has ended"));
     assert_eq!(site.report(&["status"])["serving"], true);
+    site.take_up_name();
     assert_eq!(site.ok(&["get", "seat"]), "ann\n");
 }
 

@@ -134,6 +134,8 @@ fn status_names_the_folder_of_a_recovery_that_the_others_never_saw() {
     [0, 1].into_iter().for_each(|node| site.cluster.kill(node));
     std::fs::remove_dir_all(&site.cluster.node(1).dir).unwrap();
     [1, 2].into_iter().for_each(|node| site.cluster.restart(node).unwrap());
+    // Its machine remembers the name from the first recovery, which the third node has missed.
+    eventually(|| site.run(&["add-node", &emptied]), |ran| ran.code == 0);
     accept(&site);
 
     site.cluster.restart(0).unwrap();
@@ -143,5 +145,6 @@ fn status_names_the_folder_of_a_recovery_that_the_others_never_saw() {
     site.cluster.kill(0);
     std::fs::remove_dir_all(&site.cluster.node(0).dir).unwrap();
     site.cluster.restart(0).unwrap();
+    eventually(|| site.run(&["add-node", &site.cluster.node(0).address]), |ran| ran.code == 0);
     eventually(|| site.report(&["status"]), |status| status["healthy"] == true);
 }

@@ -242,6 +242,7 @@ async fn an_acknowledgement_for_a_name_that_an_unsafe_recovery_has_put_in_doubt_
     site.cluster.restart(1).unwrap();
     eventually(|| site.run(&["status"]), |ran| ran.out.contains(&format!("leasehold accept-risk {}", wiped.address)));
     site.ok(&["accept-risk", &wiped.address, "--yes"]);
+    let db = Client::builder().cluster(site.take_up_name()).connect(site.cluster.endpoints()).await.unwrap();
 
     let cursor = db.watch(.., leasehold::Since::Now).await.unwrap().cursor();
     let acknowledge = async |db: &Client| db.acknowledge((..).into(), outbox.clone(), None, cursor, cursor, None).await;

@@ -275,6 +275,7 @@ fn the_last_disk_rebuilds_the_others_although_it_is_damaged() {
         site.run(&["status"])
     };
     eventually(repair, |ran| ran.code == 0);
+    site.take_up_name();
     assert_eq!(site.report(&["scrub"])["lost"][0]["start"], key(LARGE));
     site.cluster.kill(0);
 

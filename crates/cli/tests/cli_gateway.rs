@@ -465,7 +465,8 @@ async fn an_application_that_has_read_an_error_or_does_not_care_goes_on() {
 /// A take from the transaction's own write asks no shard. Its token does, and after an unsafe recovery that is refused as too old.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_take_that_has_been_applied_is_confirmed_although_its_token_is_refused() {
-    let mut site = Site::start(3, 1);
+    // The meta group is on the last three nodes, so the cluster keeps its name.
+    let mut site = Site::start(6, 1);
     site.cluster.kill(0);
     eventually(|| site.run(&["put", "seat", "ann"]), |ran| ran.code == 0);
     let mut process = Talk::start(site.command(&["gateway", "--listen", "127.0.0.1:0", "--threads", "1"]));

@@ -109,6 +109,7 @@ fn an_unfinished_restore_begins_again_after_an_unsafe_recovery() {
         target.report(&["status"])
     };
     eventually(recover, |status| status["serving"] == true);
+    target.take_up_name();
 
     target.ok(&["restore", live]);
     assert!(target.ok(&["scan"]) == source.ok(&["scan"]), "the restore has succeeded without some rows");

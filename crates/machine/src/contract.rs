@@ -67,8 +67,6 @@ pub struct Context<'a> {
     pub term: u64,
     /// An operator has accepted that entries from before this term may be lost. Usually zero.
     pub risked: u64,
-    /// The meta group is in an unsafe recovery, and the disks that it gives up could serve again together.
-    pub may_have_rivals: bool,
     /// In order, the shards whose leaders' links work, but where messages wait for long because one of the two nodes is behind.
     pub lagging: &'a [GroupId],
     pub old_restore: OldRestore,

@@ -163,12 +163,6 @@ pub trait Disk: Send {
     /// Keeps `setting` beside the marker.
     fn set_lease_clock(&mut self, cluster: u64, node: NodeId, group: GroupId, setting: ClockSetting);
 
-    /// What [`Disk::set_meta_note`] was last given for this node, unless the machine has booted since.
-    fn meta_note(&mut self, cluster: u64, node: NodeId) -> Option<u64>;
-
-    /// Keeps `note` beside the marker.
-    fn set_meta_note(&mut self, cluster: u64, node: NodeId, note: Option<u64>);
-
     /// Opens the store, or creates an empty one. Its rows hold every write made before its checkpoint,
     /// and any of the later ones.
     fn open(&mut self, id: StoreId) -> Result<Opened, StoreError>;
@@ -225,6 +219,9 @@ pub trait Store: Rows + Holes + Send {
 
     /// Called at every tick. The store may drop what this does not keep.
     fn set_retention(&mut self, retention: &Retention);
+
+    /// Called at every tick. A purge vouches for the moment at which it begins, so none begins while the replica is behind.
+    fn set_behind(&mut self, _is_behind: bool) {}
 
     /// A new store with every write queued so far and no later one, which shows them when this one does. It takes no longer for a
     /// larger store. Nothing of it need be durable before its first checkpoint. Either may be destroyed at any time.

@@ -642,7 +642,6 @@ mod tests {
             issued: Timestamp::NONE,
             term,
             risked: 0,
-            may_have_rivals: false,
             lagging: &[],
             old_restore: OldRestore::None,
         }

@@ -55,11 +55,7 @@ pub fn has_leapt(own: Timestamp, issued: Timestamp) -> bool {
 
 /// Of the recovery under way. `recovered` is the term of the last that has ended.
 pub fn kind(cx: &Context, recovered: u64) -> RecoveryKind {
-    match cx.risked > recovered {
-        true if cx.may_have_rivals => RecoveryKind::Renaming,
-        true => RecoveryKind::Unsafe,
-        false => RecoveryKind::Intact,
-    }
+    if cx.risked > recovered { RecoveryKind::Renaming } else { RecoveryKind::Intact }
 }
 
 /// Lists a shard's recovery, unless its leader has missed the one before. `last` is the term that it has for that.

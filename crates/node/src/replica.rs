@@ -67,9 +67,6 @@ impl Replica {
         self.exec.hear_clock(io.now, gossip.clock, age);
         self.exec.room.hear(io.now, from, usize::from(gossip.free_mib) << 20);
         self.raft.hear_gossip(io, gossip.members, gossip.risked);
-        if gossip.is_accounted_for.0 {
-            self.raft.hear_accounted_for(from, gossip.risked);
-        }
         let rest = match body {
             _ if term >= MAX_NUMBER => None,
             _ if self.exec.lacks_room_for(io, &self.raft, term, &body) => None,
@@ -230,7 +227,6 @@ impl Replica {
         let members = LogEnd { term: members.term, index: members.index };
         let (in_doubt, congestion, risked) = (self.raft.is_in_doubt(io), self.raft.congestion(), self.raft.risked());
         let wants_log = self.mender.wants_log(io, &self.raft);
-        let is_accounted_for = format::Since(self.raft.is_accounted_for());
         let (clock, mut outbox) = (self.exec.reading(io.now), std::mem::take(&mut self.raft.outbox));
         for Outgoing { to, term, body } in outbox.drain(..) {
             let free_mib = (io.tuning.lock_table.budget.free() >> 20).try_into().unwrap_or(u16::MAX);
@@ -242,7 +238,7 @@ impl Replica {
                 free_mib,
                 wants_log,
                 risked,
-                is_accounted_for,
+                is_accounted_for: Default::default(),
                 members,
                 incarnations,
             };

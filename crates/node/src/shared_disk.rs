@@ -76,14 +76,6 @@ impl SharedDisk {
         self.lock().disk.set_lease_clock(cluster, node, group, setting);
     }
 
-    pub fn meta_note(&self, (cluster, node): (u64, NodeId)) -> Option<u64> {
-        self.lock().disk.meta_note(cluster, node)
-    }
-
-    pub fn set_meta_note(&self, (cluster, node): (u64, NodeId), note: Option<u64>) {
-        self.lock().disk.set_meta_note(cluster, node, note);
-    }
-
     pub fn entries(&self, group: GroupId, low: u64, high: u64, max_bytes: usize) -> Result<Vec<Entry>, StoreError> {
         self.lock().disk.entries(group, low, high, max_bytes)
     }

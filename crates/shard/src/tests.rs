@@ -163,7 +163,6 @@ impl Rig {
             issued: self.timestamp(),
             term: 1,
             risked: 0,
-            may_have_rivals: false,
             lagging: &self.lagging,
             old_restore: OldRestore::None,
         };

@@ -117,6 +117,10 @@ impl FormatFile {
         self.wanted.load(SeqCst)
     }
 
+    pub fn path(&self) -> PathBuf {
+        format_path(&self.folder, *self.named.lock().unwrap())
+    }
+
     /// Does not wait for the disk. The next writer renames the file.
     pub fn raise(&self, format: Format) {
         self.wanted.fetch_max(format, SeqCst);

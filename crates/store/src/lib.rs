@@ -217,14 +217,6 @@ impl Disk for DataFolder {
         let _ = self.reporter.check(self.markers.set_lease_clock(cluster, node, group, setting));
     }
 
-    fn meta_note(&mut self, cluster: u64, node: NodeId) -> Option<u64> {
-        self.reporter.check(self.markers.meta_note(cluster, node)).ok().flatten()
-    }
-
-    fn set_meta_note(&mut self, cluster: u64, node: NodeId, note: Option<u64>) {
-        let _ = self.reporter.check(self.markers.set_meta_note(cluster, node, note));
-    }
-
     fn open(&mut self, id: StoreId) -> Result<Opened, StoreError> {
         self.reporter.check(self.stores.open_store(id))
     }

@@ -7,7 +7,7 @@
 //! it alone. Losing a marker is always safe: the node then asks its peers. A running node makes it anew, since a
 //! login manager may empty the folder.
 //!
-//! Its file also has the settings of the replicas' lease clocks, and a note on the meta group's replica, which likewise mean nothing after a boot.
+//! Its file also has the settings of the replicas' lease clocks, which likewise mean nothing after a boot.
 
 use crate::error::{At, Result};
 use leasehold_machine::disk::{ClockSetting, Position};
@@ -27,9 +27,6 @@ const MARKER_BYTES: usize = 24;
 
 /// Past the longest path. The meta group's lease clock is here, and each shard's follows.
 const CLOCKS_AT: u64 = 8 << 10;
-
-/// The node's note on its replica of the meta group: whether there is one, its value and a checksum.
-const META_NOTE_AT: u64 = CLOCKS_AT - 24;
 
 /// Of a lease clock's setting, with its checksum.
 const MAX_WORDS: usize = 4;
@@ -83,14 +80,6 @@ impl Markers {
 
     pub fn set_lease_clock(&mut self, cluster: u64, node: NodeId, group: GroupId, to: ClockSetting) -> Result<()> {
         self.write(cluster, node, place_of_clock(group), [to.ms, to.term, to.at_micros])
-    }
-
-    pub fn meta_note(&mut self, cluster: u64, node: NodeId) -> Result<Option<u64>> {
-        Ok(self.read(cluster, node, META_NOTE_AT)?.and_then(|[is_set, note]| (is_set == 1).then_some(note)))
-    }
-
-    pub fn set_meta_note(&mut self, cluster: u64, node: NodeId, note: Option<u64>) -> Result<()> {
-        self.write(cluster, node, META_NOTE_AT, [note.is_some().into(), note.unwrap_or(0)])
     }
 
     /// Panics if the marker stays, because going on would be unsafe.

@@ -1,4 +1,6 @@
 //! `leasehold accept-risk`, which gives a node the operator's word and waits for the recovery to end.
+//!
+//! Invariant: it gives up no log that it can reach itself.
 
 use super::{PATIENCE, POLL};
 use crate::inspect::health::needs_consent;
@@ -7,7 +9,7 @@ use crate::output::count;
 use crate::spelling::spell;
 use crate::target::Dialler;
 use anyhow::{Context, Result, bail, ensure};
-use leasehold_proto::{CLUSTER_VARIABLE, ClusterName, Command, GroupId, META, Request, Response, Risk, Role};
+use leasehold_proto::{CLUSTER_VARIABLE, ClusterName, Command, GroupId, META, NodeId, Request, Response, Risk, Role};
 use std::time::Instant;
 
 pub fn run(dialler: &Dialler, address: &str, group: Option<GroupId>, intact: bool, yes: bool) -> Result<String> {
@@ -25,10 +27,11 @@ pub fn run(dialler: &Dialler, address: &str, group: Option<GroupId>, intact: boo
     ensure!(
         yes,
         "{waiting} on {address} would stop waiting for the missing nodes, and commits that only those hold would be \
-         lost for good. Unless --intact applies, every open transaction and hold would be rolled back, and consumers and \
-         backups that follow would have to start afresh. If the meta group is among them, the cluster may get a new name, \
+         lost for good. One that the missing nodes had rolled back could take effect after all. Unless --intact applies, every open transaction and hold would be rolled back, and consumers and \
+         backups that follow would have to start afresh. If the meta group is among them, the cluster would get a new name, \
          which every client then needs. If the nodes cannot be started again, repeat this with --yes"
     );
+    await_all_heard(dialler, address, status.node, &groups)?;
     let unix_micros = jiff::Timestamp::now().as_microsecond().max(0) as u64;
     let command = Command::AcceptRisk(Risk { group, intact, unix_micros });
     match session.call(group.unwrap_or(META), Request::Command(Box::new(command)))? {
@@ -36,7 +39,7 @@ pub fn run(dialler: &Dialler, address: &str, group: Option<GroupId>, intact: boo
             let outcome = match await_unsafe_recovery(dialler, address, group, &groups)? {
                 true => ", and the repair has ended.",
                 false if groups.contains(&META) => {
-                    ". The repair has not ended yet: see `leasehold status`, which also shows if it gives the cluster a new name."
+                    ". The repair has not ended yet: see `leasehold status`, which then shows the cluster's name. Unless --intact applies, that is new."
                 }
                 false => ". The repair has not ended yet: see `leasehold status`.",
             };
@@ -49,6 +52,35 @@ pub fn run(dialler: &Dialler, address: &str, group: Option<GroupId>, intact: boo
         Response::Forbidden(why) => bail!(leasehold::Error::Forbidden(why.0)),
         other => bail!("{address} answered {other:?}"),
     }
+}
+
+/// The node would take a peer that is cut off from it for lost, and that peer's disk would then be rebuilt from an older one.
+fn await_all_heard(dialler: &Dialler, address: &str, node: NodeId, groups: &[GroupId]) -> Result<()> {
+    let mut dialler = dialler.clone();
+    (dialler.endpoints, dialler.cluster) = (vec![address.into()], None);
+    let deadline = Instant::now() + PATIENCE;
+    loop {
+        let survey = Survey::take(&dialler)?;
+        let Some(peer) = groups.iter().find_map(|&group| unheard_log(&survey, node, group)) else { return Ok(()) };
+        ensure!(
+            Instant::now() < deadline,
+            "{0} is running, but {address} does not hear it, and would give up its commits. Mend the network between \
+             them. To give that disk up all the same, stop {0} first",
+            spell(survey.address(peer))
+        );
+        std::thread::sleep(POLL);
+    }
+}
+
+/// A peer that has a log of the group, and answers this command but not `node`. One from a recovery that never ended is silent
+/// on purpose.
+fn unheard_log(survey: &Survey, node: NodeId, group: GroupId) -> Option<NodeId> {
+    let clauses = survey.replica(node, group)?.waiting.as_deref()?.split("; ").filter(|it| it.contains(" hear "));
+    let mut peers = clauses.flat_map(|it| it.split([' ', ','])).filter_map(|word| word.parse().ok());
+    peers.find(|&peer| {
+        let is_silent = |why: &String| why.contains("a recovery that never ended");
+        survey.replica(peer, group).is_some_and(|it| it.last_index > 0 && !it.waiting.as_ref().is_some_and(is_silent))
+    })
 }
 
 fn new_name(name: ClusterName) -> String {

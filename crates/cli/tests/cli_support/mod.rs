@@ -8,6 +8,7 @@ use std::process::{ChildStdout, Command, Stdio};
 use std::time::{Duration, Instant};
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_leasehold");
+const NAME_FILE: &str = ".cluster-name";
 
 pub struct Site {
     pub cluster: Cluster,
@@ -59,6 +60,16 @@ impl Site {
         let mut command = Command::new(BINARY);
         command.args(args).env("LEASEHOLD_ENDPOINTS", self.cluster.endpoints().join(",")).current_dir(&self.folder);
         command
+            .envs(std::fs::read_to_string(self.folder.path().join(NAME_FILE)).map(|name| ("LEASEHOLD_CLUSTER", name)));
+        command
+    }
+
+    /// Gives later commands the cluster's name, as an operator does after an unsafe recovery of the meta group.
+    pub fn take_up_name(&self) -> String {
+        let status = eventually(|| self.report(&["status"]), |status| status["serving"] == true);
+        let name = status["cluster"].as_str().unwrap().to_owned();
+        std::fs::write(self.folder.path().join(NAME_FILE), &name).unwrap();
+        name
     }
 
     pub fn run(&self, args: &[&str]) -> Ran {

@@ -127,7 +127,6 @@ impl Executor {
         let (followers_free, collected) = (self.room.least(io.now), self.forwarded.collected(io.now, now));
         let (follows_outage, has_unread_notes) = (self.forwarded.follows_outage(), self.forwarded.has_unread_notes());
         let (fullness, first_unread) = (self.disks.fullness, self.forwarded.first_unread);
-        let may_have_rivals = raft.may_have_rivals(io);
         let State { machine, store, .. } = self.serving()?;
         let (micros, page_bytes) = (io.now, io.reservations.page_bytes());
         let cx = Context {
@@ -147,7 +146,6 @@ impl Executor {
             issued,
             term,
             risked,
-            may_have_rivals,
             lagging: &io.routing.lagging,
             old_restore: io.restore_marker.old_restore(&io.map),
         };

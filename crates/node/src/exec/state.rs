@@ -203,6 +203,7 @@ impl State {
         if !self.is_full() && is_flushing && (visible >= self.written || visible > self.progress.0) {
             self.progress = (visible, io.now);
         }
+        self.store.set_behind(!raft.is_current(io.now));
         if let Some(retention) = self.machine.retention().filter(|_| barrier.is_none()) {
             self.store.set_retention(retention);
         }

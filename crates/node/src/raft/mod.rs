@@ -23,7 +23,6 @@ mod last_follower;
 mod listed;
 mod log;
 mod logged_boot;
-mod machines;
 mod members;
 mod outdated;
 mod read_index;
@@ -57,7 +56,6 @@ use leasehold_machine::position::LogEnd;
 use leasehold_proto::format::Since;
 use leasehold_proto::{GroupId, NodeId, Role};
 use listed::Listed;
-use machines::Machines;
 use members::Membership;
 use raft::eraftpb::{ConfState, HardState, Message, MessageType};
 use raft::{Raft, RaftState, StateRole};
@@ -152,7 +150,6 @@ pub(super) struct Consensus {
     /// Of an unsafe recovery that has made it [outdated].
     later_term: u64,
     listed: Listed,
-    machines: Machines,
 }
 
 impl Consensus {
@@ -204,7 +201,6 @@ impl Consensus {
             aside_until: 0,
             later_term: 0,
             listed: Listed { checked: checked.0, unsafe_term: 0 },
-            machines: Machines::new(io, group),
         };
         // In the write that records the folder as its own.
         consensus.recovery.is_copy = is_copy.0;
@@ -363,7 +359,6 @@ impl Consensus {
             io.tell(self.group, "the replica's log is now known to be current");
         }
         self.check_copy_is_current();
-        self.note_machine(io);
         let (term, vote) = (self.raft.term, self.raft.vote);
         if self.stable.is_outdated((term, vote)) {
             let record = ReplicaRecord {

@@ -405,6 +405,10 @@ impl Recovery {
         Some(term)
     }
 
+    fn hears(&self, id: &NodeId) -> bool {
+        self.reports.contains_key(id) && self.unanswered[id] < MISSING_AFTER
+    }
+
     /// It forgets the replicas that have gone missing, and begins an unsafe recovery only if the others' answers are not enough.
     fn accept_risk(&mut self, risk: Risk) {
         self.reports.retain(|id, _| self.unanswered[id] < MISSING_AFTER);
@@ -418,10 +422,16 @@ impl Recovery {
             _ => "its disk is empty or old",
         };
         let names = |nodes: Vec<NodeId>| nodes.iter().map(|id| format!("node {id}")).collect::<Vec<_>>().join(" and ");
-        match (
-            self.floor,
-            self.weigh(own).err().filter(|_| self.consent.is_none()).or(self.unborn(own).map(Lack::Answers)),
-        ) {
+        let lack = self.weigh(own).err().filter(|_| self.consent.is_none()).or(self.unborn(own).map(Lack::Answers));
+        // An operator's word would give these up too, so `accept-risk` looks for them.
+        let is_named = |id: &NodeId| matches!(&lack, Some(Lack::Answers(nodes)) if nodes.contains(id));
+        let unheard =
+            Vec::from_iter(own.listed.iter().copied().filter(|id| *id != own.id && !self.hears(id) && !is_named(id)));
+        let disk = match self.floor.is_none() && lack.is_some() && !unheard.is_empty() {
+            true => format!("{disk}; it does not hear {}", names(unheard)),
+            false => disk.into(),
+        };
+        match (self.floor, lack) {
             (Some(floor), _) if leader.is_some() => format!("{disk}; it is catching up to entry {}", floor.index),
             (Some(floor), _) => format!("{disk}; it needs a leader to catch up to entry {}", floor.index),
             (_, None) => format!("{disk}; it is rejoining"),
@@ -505,7 +515,6 @@ impl Consensus {
     fn start_over(&mut self, io: &mut Io) {
         if self.recovery.state != RecoveryState::Bad {
             io.outputs.events.push(Event::Superseded { group: self.group });
-            self.set_note(io, None);
         }
         self.recovery = Recovery::new(RecoveryState::Bad, self.recovery.risked, &mut io.rng);
         self.become_follower(io, self.term(), 0);

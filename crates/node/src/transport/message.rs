@@ -191,7 +191,7 @@ pub(crate) struct Gossip {
     pub wants_log: bool,
     /// As in the sender's record.
     pub risked: u64,
-    /// In an unsafe recovery of the meta group: no disk that it gives up can prove to be the sender's current one.
+    /// A leader of 0.5.0 may keep the cluster's name after an unsafe recovery, if this is true.
     pub is_accounted_for: format::Since<8, bool>,
     /// The entry of its members, which is committed. A new voter may be needed before it has heard that.
     pub members: LogEnd,

@@ -30,8 +30,9 @@ pub struct Recovered {
 pub enum RecoveryKind {
     /// Nothing was given up. Only the meta group's are listed.
     Intact,
+    /// A shard's, or one of the meta group after which 0.5.0 kept the cluster's name.
     Unsafe,
-    /// An unsafe one of the meta group, whose lost disks could serve again together. It gives the cluster a new name.
+    /// An unsafe one of the meta group. It gives the cluster a new name.
     Renaming,
 }
 

@@ -94,7 +94,6 @@ fn context<'a>(now: LeaseTime, rows: &'a Accounts, map: &'a ClusterMap) -> Conte
         issued: timestamp(now),
         term: 1,
         risked: 0,
-        may_have_rivals: false,
         lagging: &[],
         old_restore: OldRestore::None,
     }

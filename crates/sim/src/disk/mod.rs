@@ -82,7 +82,6 @@ pub struct Work {
 pub struct Tmpfs {
     marker: Option<(u64, NodeId, Position)>,
     clocks: BTreeMap<(u64, NodeId, GroupId), ClockSetting>,
-    meta_notes: BTreeMap<(u64, NodeId), Option<u64>>,
 }
 
 /// A node's data folder. A clone of it is a snapshot of the disk.
@@ -360,14 +359,6 @@ impl Disk for MemoryDisk {
 
     fn set_lease_clock(&mut self, cluster: u64, node: NodeId, group: GroupId, setting: ClockSetting) {
         self.medium().tmpfs.clocks.insert((cluster, node, group), setting);
-    }
-
-    fn meta_note(&mut self, cluster: u64, node: NodeId) -> Option<u64> {
-        *self.medium().tmpfs.meta_notes.get(&(cluster, node))?
-    }
-
-    fn set_meta_note(&mut self, cluster: u64, node: NodeId, note: Option<u64>) {
-        self.medium().tmpfs.meta_notes.insert((cluster, node), note);
     }
 
     fn open(&mut self, id: StoreId) -> Result<Opened, StoreError> {

@@ -16,7 +16,7 @@ impl Run {
         let (_, mut replicas) = self.group();
         replicas.shuffle(&mut self.world.rng);
         let (lost, rng) = ([replicas[0], replicas[1]], &mut self.world.rng);
-        // A node that is emptied on its own machine overwrites the marker, which may spare the cluster a new name.
+        // A node that is emptied on its own machine overwrites the marker.
         let (away, back): (Vec<_>, Vec<_>) = lost
             .map(|_| {
                 if rng.random_ratio(1, 4) {

@@ -216,15 +216,15 @@ fn recover_meta(lose: impl Fn(&mut Cluster)) -> Vec<RecoveryKind> {
 }
 
 #[test]
-fn the_cluster_is_renamed_only_if_the_lost_disks_could_serve_together() {
+fn the_cluster_is_renamed_whatever_markers_the_machines_have() {
     use RecoveryKind::*;
     assert_eq!(recover_meta(|it| [2, 3].into_iter().for_each(|id| replace(it, id))), [Renaming]);
-    assert_eq!(recover_meta(|it| [2, 3].into_iter().for_each(|id| it.wipe(id))), [Unsafe]);
+    assert_eq!(recover_meta(|it| [2, 3].into_iter().for_each(|id| it.wipe(id))), [Renaming]);
     let one_machine_stays = |it: &mut Cluster| {
         it.kill(3);
         it.wipe(2);
     };
-    assert_eq!(recover_meta(one_machine_stays), [Unsafe]);
+    assert_eq!(recover_meta(one_machine_stays), [Renaming]);
     let only_a_replacements_marker = |it: &mut Cluster| {
         [2, 3].into_iter().for_each(|id| replace(it, id));
         it.pass(2_000);
@@ -234,7 +234,7 @@ fn the_cluster_is_renamed_only_if_the_lost_disks_could_serve_together() {
 }
 
 #[test]
-fn lost_disks_elect_nobody_if_the_cluster_has_kept_its_name() {
+fn lost_disks_elect_nobody_if_a_replacement_has_run_on_the_machine_of_one() {
     let mut cluster = Cluster::new(9);
     cluster.pass(1_000);
     [2, 3].into_iter().for_each(|id| cluster.kill(id));
@@ -243,7 +243,6 @@ fn lost_disks_elect_nobody_if_the_cluster_has_kept_its_name() {
     cluster.pass(2_000);
     accept_risk(&mut cluster, 2, RIGHT);
     sell(&mut cluster, "sold 0");
-    assert_eq!(cluster.node(1).map().unwrap().check_name(None), Ok(()));
     [1, 2].into_iter().for_each(|id| cluster.kill(id));
     cluster.pass(10);
     cluster.issued = Issued::default();

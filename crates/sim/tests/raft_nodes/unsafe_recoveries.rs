@@ -838,3 +838,28 @@ fn a_snapshot_that_an_unsafe_recovery_has_ended_is_not_listed_as_kept() {
     assert_eq!(ask(&mut cluster, SnapshotCall::Find(Past::Name("later".into()))), Some(Response::Readable(later)));
     assert!(matches!(get(&mut cluster, later, 0), Some(Response::Values { .. })));
 }
+
+/// Had the other two committed the entry instead, the good disk would be the same.
+#[test]
+#[should_panic(expected = "the refunded sale has committed")]
+fn an_unsafe_recovery_commits_no_sale_that_the_lost_disks_had_rolled_back() {
+    let mut cluster = Cluster::new(3);
+    sell(&mut cluster, "first 0");
+    let good = await_leader(&mut cluster);
+    let lost = Vec::from_iter((1..=3).filter(|&id| id != good));
+    let Some(Response::Timestamp(start_ts)) = cluster.call(good, META, Request::Timestamp) else { panic!() };
+    let Request::Commit(commit) = cluster.writing("refunded 0") else { unreachable!() };
+    let txn = commit.txn.id;
+    cluster.cuts = lost.iter().flat_map(|&id| [(good, id), (id, good)]).collect();
+    assert_eq!(cluster.call(good, SHARD, Request::Commit(Commit { start_ts, ..commit })), None);
+    cluster.pass(3_000);
+    let settled = cluster.call(lost[0], SHARD, Request::Rollback { txn, start_ts });
+    assert!(matches!(settled, Some(Response::Decided(Verdict::RolledBack { .. }))), "{settled:?}");
+
+    lost.iter().for_each(|&id| cluster.kill(id));
+    cluster.cuts.clear();
+    lost.iter().for_each(|&id| cluster.wipe(id));
+    cluster.pass(2_000);
+    accept_risk(&mut cluster, lost[0], RIGHT);
+    assert_eq!(count(&mut cluster, "refunded"), 0, "the refunded sale has committed");
+}

@@ -79,6 +79,8 @@ pub struct Scheduler {
     calls: AtomicU64,
     reminded_at: Mutex<Instant>,
     purges: Schedule,
+    /// Its safe point and its deletions may be old.
+    pub is_behind: AtomicBool,
     pub queues: Queues,
     pub reporter: Arc<Reporter>,
     /// How many flushes [`Tree::version`] includes.
@@ -137,6 +139,7 @@ impl Scheduler {
             fault: OnceLock::new(),
             logged: Mutex::default(),
             erased: AtomicU64::new(0),
+            is_behind: false.into(),
             is_tied: AtomicBool::new(false),
             reshaping: Reshaping::default(),
             disk_waits: DiskWaits::default(),
@@ -177,7 +180,8 @@ impl Scheduler {
         let mut reminded_at = self.reminded_at.lock().unwrap();
         if reminded_at.elapsed() >= if self.tree.site.space.is_low() { crate::space::RETRY } else { REMINDER } {
             *reminded_at = Instant::now();
-            if self.tree.has_manifest() && self.tree.version().passes.purge.is_due(self.purges) {
+            let is_due = self.tree.has_manifest() && self.tree.version().passes.purge.is_due(self.purges);
+            if is_due && !self.is_behind.load(SeqCst) {
                 self.submit(Task::BeginPurge);
             }
             self.compact();

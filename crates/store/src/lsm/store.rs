@@ -499,6 +499,10 @@ impl Store for TableStore {
             || self.scheduler.tree.lacks_checkpoint.load(SeqCst)
     }
 
+    fn set_behind(&mut self, is_behind: bool) {
+        self.scheduler.is_behind.store(is_behind, SeqCst);
+    }
+
     fn set_retention(&mut self, retention: &Retention) {
         self.free_flushed();
         self.serve_scans();

@@ -75,17 +75,18 @@ impl Wal {
         reporter: Arc<Reporter>,
     ) -> Result<(Wal, Recovered)> {
         let segment_bytes = options.segment_bytes.next_multiple_of(segment::BLOCK_BYTES).max(4 * segment::BLOCK_BYTES);
-        let Found { index, files, tail, spares, is_overwritten } = match recovery::recover(folder, segment_bytes) {
-            Err(StoreError::Damaged(why)) => {
-                let aside = set_aside(folder)?;
-                tracing::error!(
-                    "{why}; the log is now in {}, and this node must be rebuilt from its peers",
-                    aside.display()
-                );
-                recovery::recover(folder, segment_bytes)?
-            }
-            found => found?,
-        };
+        let Found { index, files, tail, spares, is_overwritten } =
+            match recovery::recover(folder, segment_bytes, &format) {
+                Err(StoreError::Damaged(why)) => {
+                    let aside = set_aside(folder)?;
+                    tracing::error!(
+                        "{why}; the log is now in {}, and this node must be rebuilt from its peers",
+                        aside.display()
+                    );
+                    recovery::recover(folder, segment_bytes, &format)?
+                }
+                found => found?,
+            };
         let replica = |(&group, record): (&GroupId, &bytes::Bytes)| RecoveredReplica {
             group,
             record: record.clone(),

@@ -4,6 +4,9 @@
 //!
 //! No program can set a file's change time. A power cut can only leave an earlier one. `chown` and `chmod` advance it too, and look
 //! exactly like `cp -a`.
+//!
+//! A clock that is behind gives the copy an earlier change time too. A copy that keeps modification times then has one well after its
+//! change time, which no write leaves. Any other copy [writes every file](is_rewritten), also one that the node never does.
 
 use super::record::Salt;
 use super::segment;
@@ -44,20 +47,28 @@ impl Written {
     /// Whether something else has changed the WAL since this write to that segment.
     pub fn is_overwritten(self, folder: &Path, number: u64) -> Result<bool> {
         let written = Duration::from_millis(self.0);
-        let mut is_overwritten = times(&segment::path(folder, number))?.changed > written + MARGIN;
+        let Times { modified, changed, .. } = times(&segment::path(folder, number))?;
+        let mut is_overwritten = !(modified.saturating_sub(MARGIN)..=written + MARGIN).contains(&changed);
         // `rsync` skips a segment that was finished in the second of the copy, and undoes only the later ones. The node changes those
         // and the folder at any time, but never gives them an earlier modification time.
         let later = segment::list(folder)?.into_iter().filter(|&it| it > number).map(|it| segment::path(folder, it));
         for path in later.chain([folder.into()]) {
-            let Times { modified, changed } = times(&path)?;
-            is_overwritten |= changed > written.max(modified) + MARGIN;
+            let Times { modified, changed, .. } = times(&path)?;
+            is_overwritten |= !(modified.saturating_sub(MARGIN)..=written.max(modified) + MARGIN).contains(&changed);
         }
         Ok(is_overwritten)
     }
 }
 
+/// Whether something has written to the folder's format file. The node only renames it and gives it an earlier modification time.
+pub fn is_rewritten(format_file: &Path) -> Result<bool> {
+    let Times { born, modified, changed } = times(format_file)?;
+    Ok(modified == changed && born.is_some_and(|born| born != changed))
+}
+
 /// Since 1970.
 struct Times {
+    born: Option<Duration>,
     modified: Duration,
     changed: Duration,
 }
@@ -65,5 +76,10 @@ struct Times {
 fn times(path: &Path) -> Result<Times> {
     let about = path.metadata().reading(path)?;
     let time = |seconds: i64, nanos: i64| Duration::new(seconds.max(0) as u64, nanos as u32);
-    Ok(Times { modified: time(about.mtime(), about.mtime_nsec()), changed: time(about.ctime(), about.ctime_nsec()) })
+    let born = about.created().ok().and_then(|at| at.duration_since(UNIX_EPOCH).ok());
+    Ok(Times {
+        born,
+        modified: time(about.mtime(), about.mtime_nsec()),
+        changed: time(about.ctime(), about.ctime_nsec()),
+    })
 }

@@ -8,18 +8,20 @@
 //! record that counts, so one that is damaged or missing costs nothing.
 
 use super::index::Index;
-use super::overwritten::Written;
+use super::overwritten::{self, Written};
 use super::record::{Head, Item};
 use super::segment::{self, BLOCK_BYTES, Contents, Segment};
 use super::writer::Tail;
 use crate::direct::Aligned;
 use crate::error::{At, Result, damaged};
 use crate::file;
+use crate::folder::FormatFile;
 use bytes::Bytes;
 use leasehold_machine::rows::StoreError;
 use std::fs;
 use std::ops::{Range, RangeInclusive};
 use std::path::Path;
+use std::time::UNIX_EPOCH;
 
 pub struct Found {
     pub index: Index,
@@ -40,7 +42,8 @@ struct Log {
     spares: Vec<Contents>,
 }
 
-pub fn recover(folder: &Path, segment_bytes: usize) -> Result<Found> {
+pub fn recover(folder: &Path, segment_bytes: usize, format: &FormatFile) -> Result<Found> {
+    let is_rewritten = overwritten::is_rewritten(&format.path())?;
     file::create_folder(folder)?;
     let Some(Log { index, files, newest, written, spares }) = read(folder)? else {
         let tail = Tail::empty(Segment::prepare(folder, 0, segment_bytes, None)?);
@@ -59,7 +62,7 @@ pub fn recover(folder: &Path, segment_bytes: usize) -> Result<Found> {
             again.push(&contents.data[block..record.end]);
             if let Some(last) = index.written {
                 let last = Written::of_trailer(&contents.data[record.end..], salt).unwrap_or(last);
-                is_overwritten = last.is_overwritten(folder, number)?;
+                is_overwritten = is_rewritten || last.is_overwritten(folder, number)?;
                 again.push(&if is_overwritten { Written::LONG_AGO } else { Written::now() }.trailer(salt));
             }
             again.resize(again.len().next_multiple_of(BLOCK_BYTES));
@@ -69,7 +72,11 @@ pub fn recover(folder: &Path, segment_bytes: usize) -> Result<Found> {
             tail
         }
     };
-    // So may the newest segment's name.
+    if is_rewritten {
+        // The log now has the finding. That time is also the last purge's, which the copy may lack.
+        format.file.set_modified(UNIX_EPOCH).and_then(|()| format.file.sync_all()).writing(&format.path())?;
+    }
+    // The newest segment's name may not be durable either.
     file::sync_parent(&tail.segment.path)?;
     for path in
         segment::list(folder)?.into_iter().filter(|number| !files.contains(number)).map(|it| segment::path(folder, it))

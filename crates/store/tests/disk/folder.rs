@@ -153,6 +153,29 @@ fn a_copy_that_is_put_back_over_its_folder_is_recognised_until_the_node_has_writ
     }
 }
 
+/// No test can set the clock back, so each is left with only the sign that such a copy has.
+#[test]
+fn a_copy_is_recognised_although_the_clock_is_behind_its_last_record() {
+    let keeping_times = |data: &std::path::Path| {
+        let segment = fs::File::open(data.join("log/0000000000.segment")).unwrap();
+        segment.set_modified(std::time::SystemTime::now() + Duration::from_secs(300)).unwrap();
+    };
+    let writing_every_file = |data: &std::path::Path| {
+        std::thread::sleep(A_WHILE);
+        fs::write(data.join(format!("leasehold-format-{}", leasehold_proto::format::NEWEST)), "").unwrap();
+    };
+    for put_back in [keeping_times, writing_every_file] {
+        let root = tempfile::tempdir().unwrap();
+        write_once(root.path());
+        put_back(&root.path().join("data"));
+        for _ in 0..2 {
+            assert!(Node::open(root.path()).recovered.is_overwritten);
+        }
+        write_once(root.path());
+        assert!(!Node::open(root.path()).recovered.is_overwritten);
+    }
+}
+
 #[test]
 fn neither_a_start_that_writes_nothing_nor_a_rename_looks_like_a_copy() {
     let root = tempfile::tempdir().unwrap();

@@ -32,6 +32,25 @@ fn await_pass(node: &mut Node, mut tick: impl FnMut(&mut Node)) {
 }
 
 #[test]
+fn no_pass_vouches_for_a_replica_that_is_behind() {
+    let root = tempfile::tempdir().unwrap();
+    let mut node = purging(root.path());
+    node.write(vec![Change::Node("node".into())]);
+    let (mut store, _) = node.open_store().unwrap();
+    sell(&mut *store, 1);
+    checkpoint(&mut *store, 1);
+    store.set_behind(true);
+    let (cut_at, meter) = (SystemTime::now(), node.disk.meter(drop));
+    while cut_at.elapsed().unwrap() < Duration::from_secs(4) {
+        store.set_retention(&Retention::default());
+        assert!(meter.read().purged_at <= cut_at);
+        std::thread::sleep(Duration::from_millis(10));
+    }
+    store.set_behind(false);
+    await_pass(&mut node, |_| store.set_retention(&Retention::default()));
+}
+
+#[test]
 fn one_deleted_row_leaves_a_store_and_its_fork_and_nothing_is_rewritten_after_that() {
     let root = tempfile::tempdir().unwrap();
     let mut node = purging(root.path());

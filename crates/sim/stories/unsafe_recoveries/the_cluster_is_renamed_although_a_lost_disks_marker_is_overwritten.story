@@ -1,4 +1,4 @@
-# One of the two lost disks can never prove again that it is current, so they are no majority.
+# That disk may have run on another machine since, which has its marker still.
 ann: get seat/A1
 ann: commit
 wipe meta2
@@ -12,5 +12,5 @@ ann: get seat/A1
 ---
 ann: reads seat/A1=free
 ann: committed
-ann: reads seat/A1=free
+ann: fails (incompatible)
 
