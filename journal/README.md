@@ -49,6 +49,7 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 - [extending-a-hold](extending-a-hold.md): Extending a hold moves its end forward, under the same handle.
 - [a-million-holds](a-million-holds.md): What a million idle holds may cost.
 - [sealed-reads](sealed-reads.md): A hold's reads are encrypted under its handle.
+- [outlined-scans](outlined-scans.md): A hold that can be found has no seal, and keeps outlines of its scans.
 - [published-rows](published-rows.md): A hold publishes rows for as long as it has their keys.
 
 ## Replication and elections

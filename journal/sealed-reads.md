@@ -22,6 +22,8 @@ So the prefixes themselves are saved, or the empty one, and the node judges them
 
 **The time of the earliest read.** Whoever has only the proof can still resume, and takes every row for read since then. So a node could give out a working handle for a hold, with no way to its reads.
 
+That refused and revived too much, so a hold that publishes now [has no seal](outlined-scans.md).
+
 ## Old handles
 
 A letter in the handle says that its secret seals. Without it the node would have to try each secret both ways, in three places. A resumer's `next_handle` is known before its detach, so it is of the same kind as the last: a hold that was first detached before `finalize` never seals.

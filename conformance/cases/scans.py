@@ -177,3 +177,16 @@ def a_scan_whose_earlier_rows_do_not_fit_in_the_gateway_fails_and_its_transactio
             scan.read(1)
         assert txn.scan_iter(prefix=w.key).read() == [(key, "small") for key in keys]
     assert w.db.get(keys[-1]) == "small"
+
+
+@case(reverse=[False, True])
+def an_open_scan_reads_nothing_past_its_limit(w: World, reverse: bool) -> None:
+    keys = sorted((w.key + name for name in "abcde"), reverse=reverse)
+    for key in keys[1:]:
+        w.db.put(key, "old")
+    with w.db.transaction(serializable=True) as txn:
+        scan = txn.scan_iter(prefix=w.key, limit=2, reverse=reverse)
+        txn.put(keys[0], "new")
+        txn.delete(keys[1])
+        assert scan.read() == [(keys[1], "old"), (keys[2], "old")]
+        w.db.put(keys[3], "changed")

@@ -274,6 +274,12 @@ pub enum Event {
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         search: bool,
     },
+    /// What a basket was told about rows that nobody else uses.
+    Trial {
+        t: Micros,
+        asked: Micros,
+        told: Trial,
+    },
     /// The next commit to such keys that a consumer got. Its timestamp is needed only to judge a restore.
     Shown {
         t: Micros,
@@ -341,6 +347,19 @@ pub enum BasketStep {
         sale: Option<String>,
     },
     Ended,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum Trial {
+    /// Whether a published row is in the snapshots of its client's commits just before and just after the detach.
+    Order { shows_before: bool, shows_after: bool },
+    /// A resumer has written, unseen, a row that had changed.
+    BlindWrite { was_read: bool, conflicts: bool },
+    /// A resume with the next handle of a detach that never happened: the kind of its error, or `resumed`.
+    UnusedHandle { answer: String },
+    /// A buyer has read a seat as free, and locks it after a basket has published it and ended.
+    FreeAgain { conflicts: bool },
 }
 
 /// Why a get, scan or lock failed.

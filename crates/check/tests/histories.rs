@@ -771,6 +771,22 @@ fn a_restored_backup_has_the_published_rows_of_its_timestamp() {
 }
 
 #[test]
+fn a_basket_is_told_what_belongs_to_another() {
+    let order = |before, after| json!({"order": {"shows_before": before, "shows_after": after}});
+    let write = |was_read, conflicts| json!({"blind_write": {"was_read": was_read, "conflicts": conflicts}});
+    let handle = |answer| json!({"unused_handle": {"answer": answer}});
+    let seat = |conflicts| json!({"free_again": {"conflicts": conflicts}});
+    let trial = |told| Story::new().timed(json!({"type": "trial", "asked": 1, "told": told}));
+    for right in [order(false, true), write(true, true), write(false, false), handle("replaced"), seat(false)] {
+        trial(right).passes();
+    }
+    let wrong = [order(true, true), order(false, false), write(true, false), write(false, true), seat(true)];
+    for wrong in wrong.into_iter().chain(["committed", "expired", "invalid"].map(handle)) {
+        trial(wrong).shows(&[Kind::WrongBasket]);
+    }
+}
+
+#[test]
 fn a_seat_map_shows_a_wrong_step() {
     let sale = || published().basket("ann", json!({"end": {"sale": "sold"}}));
     sale().shown(json!([["id", null], ["seat", "sold"]])).passes();

@@ -38,7 +38,7 @@ fn the_promises_hold_under_faults() {
     let dir = tempfile::tempdir().unwrap();
     let report = leasehold("chaos --secs 20 --seed 1 --tasks 3 --think 30ms --json --dir", dir.path());
     assert_judged(&report, &["p1_durable_writes", "p2_outcomes", "p3_rows", "holds", "p5_live_holders", "recoveries"]);
-    assert_judged(&report, &["sure_calls", "published", "exact_available"]);
+    assert_judged(&report, &["sure_calls", "published", "trials", "exact_available"]);
     assert_judged(
         &report,
         &["resumes", "aborts", "counts", "takes", "fed", "restores", "grants", "groups", "expired", "serializable"],

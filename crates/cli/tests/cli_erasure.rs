@@ -210,9 +210,22 @@ fn nor_one_that_it_has_written_scanned_and_unlocked() {
 fn erase_after(basket: impl AsyncFn(&mut leasehold::Transaction) -> Result<()>) {
     let shop = Shop::start(1);
     shop.write(&[("passport".into(), Some("1".into()))]);
+    // One that publishes has no seal.
+    for (seat, published) in [("seat/1", None), ("seat/2", Some(("seat/2", "held")))] {
+        shop.call(async |db| {
+            let mut txn = db.begin().await?;
+            txn.lock([seat]).await?;
+            basket(&mut txn).await?;
+            txn.detach_publishing(HOUR, published).await
+        });
+    }
+    // Nor has one whose handle is spelled as before format 8.
     shop.call(async |db| {
         let mut txn = db.begin().await?;
-        txn.lock(["seat"]).await?;
+        txn.lock(["seat/3"]).await?;
+        let new = txn.detach(HOUR).await?;
+        let old = format!("{:016x}-{}-{}-{:032x}", new.cluster, new.txn, new.primary, new.proof());
+        let mut txn = db.resume(old.parse()?).await?;
         basket(&mut txn).await?;
         txn.detach(HOUR).await
     });

@@ -99,7 +99,9 @@ fn writes(txn: Txn, key: &'static str) -> Vec<Request> {
             writes: 0,
             write_bytes: 0,
             ttl_ms: 1,
-            publish: format::Since(Some(Publish { start_ts, rows: vec![(key.into(), "held".into())] }.into())),
+            publish: format::Since(Some(
+                Publish { start_ts, rows: vec![(key.into(), "held".into())], order: Default::default() }.into(),
+            )),
             nets: Default::default(),
         }),
         Request::FindHold(format::New(FindHold { hold: txn.id, key: key.into(), prefixes: Vec::new() }.into())),

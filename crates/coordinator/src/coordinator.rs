@@ -460,6 +460,7 @@ impl Coordinator {
         let committed = |verdict: &Verdict| if let Verdict::Committed(at) = *verdict { Some(at) } else { None };
         let latest = match &reply.response {
             Response::Decided(verdict) => committed(verdict),
+            Response::Published(at) => Some(at.0),
             Response::Renewed { ended } => ended.iter().filter_map(|(_, verdict)| committed(verdict)).max(),
             _ => None,
         };

@@ -3,8 +3,8 @@
 use crate::contention::Contention;
 use crate::heartbeats::Heartbeats;
 use crate::router::Router;
-use crate::{Config, Error, MS, Micros, Options};
-use leasehold_proto::{Format, GroupId, Timestamp, TxnId, format};
+use crate::{Config, MS, Micros, Options};
+use leasehold_proto::{GroupId, Timestamp, TxnId};
 
 pub(crate) struct World {
     pub config: Config,
@@ -30,11 +30,6 @@ impl World {
         self.router.map.shard_of(key)
     }
 
-    pub fn require_format(&self, needed: Format) -> Result<(), Error> {
-        let map = &self.router.map;
-        if map.has(needed) { Ok(()) } else { format::require(needed, map.format).map_err(Error::Invalid) }
-    }
-
     /// A snapshot is pinned once it has used up a quarter of the history window.
     pub fn pin_age(&self) -> Micros {
         (self.router.map.history_ms / 4).saturating_mul(MS)
@@ -44,6 +39,11 @@ impl World {
     pub fn commit_floor(&mut self) -> Timestamp {
         let (last, issued) = self.config.last_commit.get();
         Timestamp(last.max(self.router.hear_issued(issued)).0 + 1)
+    }
+
+    /// How long a shard may wait for the oracle, to put a commit in order.
+    pub fn commit_patience_ms(&self) -> u32 {
+        self.config.timeout.div_ceil(2 * MS).try_into().unwrap_or(u32::MAX)
     }
 
     /// When an operation that has just made progress gives up.

@@ -18,6 +18,8 @@ use std::sync::Arc;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 const MAX_OPEN: usize = 1 << 16;
+/// Each new row in a scan's way may cost it a page. Past so many writes it reads ahead instead.
+const FEW_WRITES: usize = 64;
 
 struct Scan {
     /// What is still to come.
@@ -124,10 +126,9 @@ impl Scans {
     pub async fn next_page(&mut self, id: u32, mut reader: Reader<'_>, outbox: &Outbox) -> Result<Response> {
         let scan = self.open.get_mut(&id).ok_or_else(|| Error::Invalid(format!("no scan {id} is open")))?;
         let earlier = scan.earlier.as_mut().map_err(|error| error.clone())?;
-        // Rows that were written since do not count.
         let Page { mut rows, rest } = match scan.left {
             0 => Page { rows: Vec::new(), rest: None },
-            left => reader.page(scan.rest.clone(), scan.reverse, left.saturating_add(earlier.len() as u64)).await?,
+            left => page_within(&mut reader, &scan.rest, scan.reverse, left, earlier).await?,
         };
         if !earlier.is_empty() {
             rows.retain(|(key, _)| !earlier.contains_key(key));
@@ -210,6 +211,28 @@ impl Scans {
             tokio::task::coop::consume_budget().await;
         }
     }
+}
+
+/// A page that has at most `left` rows together with the `earlier` ones that it passes. All that it covers counts as read, so it
+/// must not go past the scan's last row. It may be short for that.
+async fn page_within(
+    reader: &mut Reader<'_>,
+    range: &Range,
+    reverse: bool,
+    left: u64,
+    earlier: &BTreeMap<Key, Option<Value>>,
+) -> Result<Page> {
+    let mut present = earlier.iter().filter(|(_, value)| value.is_some()).map(|(key, _)| key);
+    let passed = present.clone().take((left / 2).try_into().unwrap_or(usize::MAX)).count();
+    let stop = if reverse { present.nth_back(passed) } else { present.nth(passed) };
+    let split =
+        |key: &Key| if reverse { (range.after(key), range.before(key)) } else { (range.before(key), range.after(key)) };
+    let (part, beyond) = stop.map(split).unzip();
+    let rows = (left - passed as u64).saturating_add(earlier.len().saturating_sub(FEW_WRITES) as u64);
+    let Page { rows, rest } = reader.page(part.unwrap_or_else(|| range.clone()), reverse, rows).await?;
+    let whole =
+        |Range { start, end }| if reverse { Range { end, ..range.clone() } } else { Range { start, ..range.clone() } };
+    Ok(Page { rows, rest: rest.map(whole).or(beyond) })
 }
 
 fn key_of(write: &Write) -> &Key {

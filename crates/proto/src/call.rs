@@ -524,6 +524,8 @@ pub enum Response {
     /// `None` if the hold has ended, or does not publish the key.
     Found(format::New<8, Option<Box<Basket>>>),
     Available(format::New<8, u64>),
+    /// In place of `Done`: a first detach's rows on the shard have been committed, at this timestamp or below.
+    Published(format::New<9, Timestamp>),
 }
 
 impl Notice {

@@ -58,10 +58,31 @@ pub struct Prepare {
 pub struct Publish {
     /// The request counts as a read of the keys at this timestamp.
     pub start_ts: Timestamp,
+    /// Empty if a resumer only withdraws rows here.
     pub rows: Vec<(Key, Value)>,
+    /// With this, a first detach is answered by [`crate::Response::Published`].
+    pub order: Since<9, Option<PublishOrder>>,
+}
+
+/// Puts the commit of published rows after those that were acknowledged before, as in a [`crate::Commit`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PublishOrder {
+    pub above: Timestamp,
+    pub patience_ms: u32,
+}
+
+impl Publish {
+    /// The rows are committed above this.
+    pub fn floor(&self) -> Timestamp {
+        self.order.0.map_or(self.start_ts, |order| order.above.max(self.start_ts))
+    }
 }
 
 impl Prepare {
+    pub fn order(&self) -> Option<PublishOrder> {
+        self.publish.0.as_ref()?.order.0
+    }
+
     pub fn published(&self) -> &[(Key, Value)] {
         self.publish.0.as_ref().map_or(&[], |publish| &publish.rows)
     }

@@ -290,6 +290,7 @@ impl Permissions {
             | Response::BeyondPrefixes
             | Response::Held { .. }
             | Response::Available(_)
+            | Response::Published(_)
             | Response::Unexpected { .. }
             | Response::Insufficient { .. }
             | Response::Conflict { .. }

@@ -110,6 +110,7 @@ pub enum Pinned {
     /// The start timestamp moves up to them.
     No,
     /// It has read these rows, so one that was written is a conflict. It moves for a holder that did not write.
+    /// Only coordinators up to release 0.5.0 say so.
     ToRows,
     /// Any of them is a conflict.
     Wholly,
@@ -170,12 +171,29 @@ pub enum Expect {
     /// Asks for no lock, but that the row be kept for the transaction. The shard may forget that unasked. It refuses a hold's row.
     #[doc(hidden)]
     Weak(New<7>),
+    /// Any row, but the transaction has read one with this [digest](Expect::as_read). If it has changed to another, that is a
+    /// conflict, which the shard can tell without a grant.
+    #[doc(hidden)]
+    AsRead(New<9, Option<u64>>),
 }
 
 impl Expect {
+    /// A collision only leaves the conflict to the coordinator, which compares the bytes.
+    #[doc(hidden)]
+    pub fn as_read(value: Option<&[u8]>) -> Expect {
+        Expect::AsRead(New(value.map(xxhash_rust::xxh3::xxh3_64)))
+    }
+
+    /// Whether the transaction is known to have read something else.
+    #[doc(hidden)]
+    pub fn outdates(&self, value: Option<&[u8]>) -> bool {
+        matches!(self, Expect::AsRead(_)) && *self != Expect::as_read(value)
+    }
+
     pub fn allows(&self, value: Option<&[u8]>) -> bool {
         match self {
-            Expect::Any | Expect::Weak(_) | Expect::Share(_) | Expect::Overdraft(_) | Expect::Adding(_) => true,
+            Expect::Any | Expect::Weak(_) | Expect::AsRead(_) => true,
+            Expect::Share(_) | Expect::Overdraft(_) | Expect::Adding(_) => true,
             Expect::Unchanged { was_present, .. } => value.is_some() || !was_present,
             Expect::Absent => value.is_none(),
             Expect::Equals(expected) => value == Some(expected),
@@ -201,7 +219,7 @@ impl Expect {
         match self {
             Expect::Equals(value) => value.len(),
             Expect::Sum(_, value) => value.len(),
-            Expect::Any | Expect::Weak(_) | Expect::Absent | Expect::Unchanged { .. } => 0,
+            Expect::Any | Expect::Weak(_) | Expect::Absent | Expect::Unchanged { .. } | Expect::AsRead(_) => 0,
             Expect::Share(_) | Expect::Overdraft(_) | Expect::Adding(_) => 0,
         }
     }

@@ -69,8 +69,8 @@ pub enum Denied {
     Add(Key),
     /// Keys that a call which does not wait wanted together.
     Keys(Vec<(Key, Expect)>),
-    /// A lock, because the start timestamp could not move.
-    Move,
+    /// A lock, because the start timestamp could not move. With its keys, if the call would have taken them all.
+    Move(Vec<Key>),
 }
 
 impl Denied {
@@ -87,9 +87,10 @@ impl Denied {
             }
             (Op::Available(key), Ok(Answer::Available(left))) => vec![Denied::Beyond(key.clone(), *left)],
             (Op::Commit { .. } | Op::Detach { .. }, Err(Error::Insufficient { key })) => vec![Denied::Add(key.clone())],
-            (Op::Lock { .. } | Op::SkipLocked { .. } | Op::LockFirst(_), Err(Error::Conflict { .. })) => {
-                vec![Denied::Move]
+            (Op::Lock { keys, .. }, Err(Error::Conflict { .. })) => {
+                vec![Denied::Move(keys.iter().map(|(key, _)| key.clone()).collect())]
             }
+            (Op::SkipLocked { .. } | Op::LockFirst(_), Err(Error::Conflict { .. })) => vec![Denied::Move(Vec::new())],
             (Op::Lock { keys: wanted, wait: 0 }, Err(Error::Locked { .. })) => Vec::from_iter(keys(wanted.clone())),
             (Op::SkipLocked { keys: offers, limit }, Ok(Answer::Taken(rows))) => {
                 let last = rows.last().filter(|_| rows.len() == *limit).map(|(key, _)| key);

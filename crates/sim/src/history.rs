@@ -76,8 +76,6 @@ pub struct History {
     pub expiries: BTreeMap<TxnId, (GroupId, Micros, Writes)>,
     /// Each deletion that a replica has stored, and the earlier write that it names if it withdraws a published row.
     pub deletions: BTreeMap<(Key, Timestamp), Option<Timestamp>>,
-    /// The cluster has had a format with withdrawals from its start.
-    pub has_withdrawals: bool,
     pub searches: Vec<Search>,
     /// The start timestamp in each transaction's request to detach.
     pub detached_at: FxHashMap<TxnId, Timestamp>,
@@ -87,8 +85,8 @@ pub struct History {
     pub issued: Vec<(Micros, Timestamp)>,
     /// Each primary's stretches of commits without the oracle, with the lowest end that was logged.
     pub undated: BTreeMap<(GroupId, Timestamp), Timestamp>,
-    /// The cluster has had a format that logs those from its start.
-    pub logs_undated: bool,
+    /// The cluster has had format 9 from its start.
+    pub began_finalized: bool,
     /// Each named snapshot, and from when until when it is promised.
     pub named: BTreeMap<String, (Timestamp, Micros, Micros)>,
 }
@@ -146,6 +144,8 @@ pub struct TxnRecord {
     /// The keys that it was told it holds, and since when.
     pub locks: Vec<(Key, Micros)>,
     pub grants: Vec<Grant>,
+    /// When it first made a call that could move its start timestamp.
+    pub first_lock_call: Option<Micros>,
     /// When it was first told that each identity has a lease. A call that takes no key may begin one.
     pub leased: Vec<(TxnId, Micros)>,
     /// Those that it has asked to unlock since.

@@ -8,8 +8,11 @@ use std::collections::BTreeMap;
 pub struct Inherited {
     /// In order, each at its owner's last start timestamp.
     reads: Vec<Read>,
-    /// How many of those are sealed under a secret that a later owner lacked, as one that has found the hold does.
+    /// How many of those are sealed under a secret that a later owner lacked, as one that has found the hold does
+    /// before format 9.
     sealed: usize,
+    /// How many have been through a detach that publishes, which rounds the bounds of scans.
+    rounded: usize,
     /// The hold's rows, each with the start timestamp of the owner that locked it.
     pub locks: BTreeMap<Key, Timestamp>,
     /// The rows that a resumer, this one or an earlier, has written unseen after an earlier owner had read them.
@@ -35,9 +38,30 @@ impl Read {
         let was_present = is_shown && !self.own_deltas.contains_key(key);
         (!self.own.contains_key(key)).then_some(Sighting { at: self.at, was_present, is_forgotten: false })
     }
+
+    /// Whether it is a scan that has a longer bound which begins as the key does, up to the first byte in which its bounds differ.
+    fn is_rounded_at(&self, key: &Key) -> bool {
+        let Seen::Range { start, end, limit, order, rows } = &self.seen else { return false };
+        let edge = rows.last().filter(|_| rows.len() >= *limit).map(|(last, _)| order.edge_after(last));
+        let (start, end) = order.passed((start.clone(), end.clone()), edge);
+        let kept = 1 + start.iter().zip(end.iter().flatten()).take_while(|(one, other)| one == other).count();
+        [&start].into_iter().chain(&end).any(|bound| bound.len() > kept && key.starts_with(&bound[..kept]))
+    }
 }
 
 impl Inherited {
+    pub fn round_scans(&mut self) {
+        self.rounded = self.reads.len();
+    }
+
+    /// Since when a row counts as read, if the last read that may have had it is a rounded bound.
+    fn rounded_since(&self, key: &Key) -> Option<Sighting> {
+        let is_rounded = |place: usize| place < self.rounded && self.reads[place].is_rounded_at(key);
+        let mut places = (0..self.reads.len()).filter(|&it| is_rounded(it) || self.reads[it].sighting(key).is_some());
+        let earliest = self.reads[places.clone().next()?].at;
+        is_rounded(places.next_back()?).then_some(Sighting { at: earliest, was_present: false, is_forgotten: false })
+    }
+
     pub fn seal_reads(&mut self) {
         self.sealed = self.reads.len();
     }
@@ -70,7 +94,8 @@ impl TxnRecord {
             || self.locks.iter().any(|(held, _)| held == key)
             || self.reads.iter().any(|read| read.sighting(key).is_some());
         let sighting = self.inherited.sighting(key).filter(|_| !is_known);
-        let guarded = self.inherited.sealed_since(key).filter(|_| !is_known).or(sighting);
+        let guarded = self.inherited.sealed_since(key).or_else(|| self.inherited.rounded_since(key));
+        let guarded = guarded.filter(|_| !is_known).or(sighting);
         self.inherited.blind_writes.extend(sighting.map(|it| (key.clone(), it)));
         self.inherited.own_blind_writes.extend(guarded.map(|it| (key.clone(), it)));
     }

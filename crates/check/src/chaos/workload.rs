@@ -7,6 +7,7 @@
 pub mod baskets;
 mod shows;
 mod stocks;
+mod trials;
 
 use std::time::Duration;
 

@@ -267,6 +267,7 @@ impl Loader {
             Event::Look { t, asked, key, value, search: is_search } => {
                 self.history.published.looks.push(Look { asked: in_range(asked)?, at: at(t)?, key, value, is_search });
             }
+            Event::Trial { t, asked, told } => self.history.published.trials.push((in_range(asked)?, at(t)?, told)),
             Event::Shown { t, consumer, commit_ts, writes } => {
                 self.history.published.feeds.entry(consumer).or_default().push((at(t)?, commit_ts, writes));
             }

@@ -10,12 +10,14 @@ use rustc_hash::FxHashMap;
 use super::conditions::{Conditions, HANDOFF, OVERRUN};
 use super::model::{Feed, History, Line, Moment, NEVER, Ts};
 use super::report::{Findings, Kind};
-use crate::history::{BasketStep, Micros};
+use crate::history::{BasketStep, Micros, Trial};
 
 #[derive(Default)]
 pub struct Published {
     baskets: BTreeMap<String, Basket>,
     pub looks: Vec<Look>,
+    /// Each with when its basket began.
+    pub trials: Vec<(Micros, Moment, Trial)>,
     /// Each consumer's commits, in order.
     pub feeds: BTreeMap<String, Vec<(Moment, Ts, Writes)>>,
     /// What backups have restored of these keys, and to which timestamp.
@@ -125,6 +127,24 @@ pub fn check(history: &History, conditions: &Conditions, findings: &mut Findings
     history.published.looks.iter().for_each(|look| judge.look(look, findings));
     history.published.feeds.values().for_each(|commits| judge.feed(commits, findings));
     history.published.restores.iter().for_each(|(at, ts, rows)| judge.restore(at.line, *ts, rows, findings));
+    // The recovery from lost disks may take back any step.
+    for (_, at, told) in history.published.trials.iter().filter(|(asked, at, _)| conditions.majority(*asked, at.t)) {
+        findings.judged.trials += 1;
+        if !is_right(told) {
+            wrong(findings, format!("a basket was told {told:?}"), [at.line; 2]);
+        }
+    }
+}
+
+fn is_right(told: &Trial) -> bool {
+    match told {
+        Trial::Order { shows_before, shows_after } => !shows_before && *shows_after,
+        Trial::BlindWrite { was_read, conflicts } => was_read == conflicts,
+        Trial::UnusedHandle { answer } => {
+            !["resumed", "committed", "expired", "rolled_back", "invalid"].contains(&&**answer)
+        }
+        Trial::FreeAgain { conflicts } => !conflicts,
+    }
 }
 
 fn wrong(findings: &mut Findings, message: String, lines: [Line; 2]) {

@@ -82,6 +82,7 @@ pub struct Judged {
     pub expired: u64,
     /// Reads, searches and fed writes of keys that holds publish.
     pub published: u64,
+    pub trials: u64,
     /// Answers of `available`, and those of them that had only one right value, beside a basket.
     pub available: u64,
     pub exact_available: u64,
@@ -226,7 +227,11 @@ impl fmt::Display for Report {
             ("Abort", judged.aborts, "holds ended on purpose".to_owned()),
             ("Feed", judged.fed, "commits consumed".to_owned()),
             ("Ttl", judged.expired, "rows expired".to_owned()),
-            ("Published", judged.published, "reads, searches and fed writes of holds' rows".to_owned()),
+            (
+                "Published",
+                judged.published,
+                format!("reads, searches and fed writes of holds' rows, and {} answers to baskets", judged.trials),
+            ),
             ("Serializable", judged.serializable, "commits put in a serial order".to_owned()),
             ("Restore", judged.restores, "to a moment of the run".to_owned()),
             ("Recovery", judged.recoveries, "after the last fault".to_owned()),

@@ -153,9 +153,9 @@ impl Acquire {
             return Err(Error::Invalid(format!("\"{}\" is expected to have two values", pair[0].0.escape_ascii())));
         }
         txn.has_room_for(wanted.iter().filter(|(key, _)| !txn.writes.contains_key(key)).count())?;
-        let pinned = cannot_move(txn, &wanted);
+        expect_as_read(txn, world, &mut wanted);
         let plan = InOrder::new(world, wanted, wait, txn.holds_any());
-        Ok(Acquire::new(txn, world, Plan::InOrder(plan), pinned))
+        Ok(Acquire::new(txn, world, Plan::InOrder(plan), txn.pinned))
     }
 
     pub fn prelock(
@@ -218,14 +218,12 @@ impl Acquire {
     pub fn skip(txn: &Transaction, world: &World, keys: Vec<(Key, Expect)>, limit: usize) -> Result<Acquire, Error> {
         check(&keys)?;
         txn.has_room_for(limit.min(keys.len()))?;
-        let pinned = cannot_move(txn, &keys);
-        Ok(Acquire::new(txn, world, Plan::Skip(Skip::new(txn, world, keys, limit)), pinned))
+        Ok(Acquire::new(txn, world, Plan::Skip(Skip::new(txn, world, keys, limit)), txn.pinned))
     }
 
     pub fn first(txn: &Transaction, world: &World, offers: Offers) -> Result<Acquire, Error> {
         check(&offers.wanted)?;
-        let pinned = cannot_move(txn, &offers.wanted);
-        Ok(Acquire::new(txn, world, Plan::First(First::new(txn, world, offers)?.into()), pinned))
+        Ok(Acquire::new(txn, world, Plan::First(First::new(txn, world, offers)?.into()), txn.pinned))
     }
 
     /// Which of its groups has been taken.
@@ -570,9 +568,15 @@ impl Acquire {
     }
 }
 
-/// If all these keys have been read, a newer one would fail the refresh. Their shards can say that sooner.
-fn cannot_move(txn: &Transaction, keys: &[(Key, Expect)]) -> bool {
-    txn.pinned || !txn.reads.is_empty() && keys.iter().all(|(key, _)| txn.reads.covers(key))
+/// A row that differs from what was read would fail the refresh. Its shard can say that sooner, so those who have lost a hot row
+/// leave its line together. A few keys do for that.
+fn expect_as_read(txn: &Transaction, world: &World, keys: &mut [(Key, Expect)]) {
+    const MOST_KEYS: usize = 8;
+    if !txn.reads.is_empty() && world.router.map.has(9) {
+        for (key, expect) in keys.iter_mut().filter(|(_, expect)| *expect == Expect::Any).take(MOST_KEYS) {
+            *expect = txn.reads.value_of(key).map_or(Expect::Any, Expect::as_read);
+        }
+    }
 }
 
 fn check(keys: &[(Key, Expect)]) -> Result<(), Error> {

@@ -19,7 +19,6 @@ pub(crate) struct Counting {
 impl Counting {
     pub fn new(world: &World, key: Key) -> Result<Counting, Error> {
         check_key(&key)?;
-        world.require_format(8)?;
         Ok(Counting { key, answer: None, give_up_at: world.give_up_at() })
     }
 

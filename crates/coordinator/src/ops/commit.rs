@@ -430,14 +430,13 @@ impl Committing {
         let carried: Vec<_> = carried.collect();
         txn.identity().carried = carried.clone();
         txn.identity().commit_sent = true;
-        let half_the_timeout = world.config.timeout.div_ceil(2 * MS).try_into().unwrap_or(u32::MAX);
         let commit = Commit {
             txn: txn.identity().txn,
             start_ts: txn.start_ts,
             min_commit: self.prewrites.min_commit.max(self.above_date).max(world.commit_floor()),
             writes: prewrite::marked(txn, &self.prewrites.last),
             carried,
-            patience_ms: if self.is_dated { 0 } else { half_the_timeout },
+            patience_ms: if self.is_dated { 0 } else { world.commit_patience_ms() },
             others: self.prewrites.others.clone(),
             one_shot: self.one_shot,
             packed: txn.packed_writes(),

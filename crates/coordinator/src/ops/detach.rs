@@ -23,7 +23,7 @@ use super::{Advance, Progress, by_shard, ended, pending, prewrite, refusal};
 use crate::heartbeats;
 use crate::router::{Owner, Reading, Target};
 use crate::secret::Secret;
-use crate::txn::{Identity, Phase, Transaction, hold_until, published};
+use crate::txn::{Bounds, Identity, Phase, Transaction, hold_until, published};
 use crate::world::World;
 use crate::*;
 use leasehold_proto::limits::*;
@@ -47,6 +47,7 @@ enum Stage {
 pub(crate) struct Detaching {
     ttl_ms: u32,
     secret: Secret,
+    bounds: Bounds,
     /// The new and changed rows.
     publish: published::Rows,
     /// As in [`Prepare::nets`].
@@ -81,15 +82,16 @@ impl Detaching {
             return Err(Error::Invalid("only a transaction that has a lock or a token can be detached".into()));
         }
         // A resumer's next handle has been told beforehand, and is of the same kind as its last.
-        let seals = txn.identity().resumes.as_ref().map_or(world.router.map.has(8), |resumed| resumed.seals);
+        let seals = txn.identity().resumes.as_ref().is_none_or(|resumed| resumed.seals);
         let secret = Secret::new(secret, seals);
-        txn.check_published(world, &publish)?;
+        let bounds = Bounds::of(world, secret, !(publish.is_empty() && txn.published.is_empty()));
+        txn.check_published(&publish)?;
         let unwritten = publish.keys().filter(|key| !txn.writes.contains_key(*key));
         let unlocked = txn.writes.keys().chain(unwritten.clone()).filter(|key| !txn.held.contains_key(*key));
         let is_taken = |key, delta: i64| delta < 0 && txn.reserved(key) == Some(delta.unsigned_abs());
         let unreserved = txn.deltas().filter(|&(key, delta)| !is_taken(key, delta)).map(|(key, _)| key);
         let keys: Vec<Key> = unlocked.chain(unreserved).cloned().collect();
-        let once_locked = txn.saved_bytes(seals)
+        let once_locked = txn.saved_bytes(seals, bounds)
             + keys.iter().chain(unwritten).map(|key| key.len() + SAVED_LOCK_BYTES).sum::<usize>();
         within("a detached transaction", once_locked, MAX_DETACHED_BYTES)?;
         txn.release_prelocks(world, |txn, key| !txn.writes.contains_key(key) && !publish.contains_key(key));
@@ -100,8 +102,9 @@ impl Detaching {
         Ok(Detaching {
             ttl_ms,
             secret,
+            bounds,
             publish,
-            nets: world.router.map.has(8) && txn.deltas().next().is_some(),
+            nets: txn.deltas().next().is_some(),
             stage,
             must_prepare_again,
             saved,
@@ -119,7 +122,7 @@ impl Detaching {
     pub fn reply(&mut self, world: &World, response: Response) {
         match (&mut self.stage, response) {
             (Stage::Restarting(restart), response) => return restart.reply(response),
-            (Stage::Preparing, Response::Done) => {}
+            (Stage::Preparing, Response::Done | Response::Published(_)) => {}
             (Stage::Saving(parts, _), Response::Done) => self.stage = Stage::Saving(*parts + 1, None),
             // The reply has brought a fresh reading.
             (_, Response::Stale) => return,
@@ -177,7 +180,7 @@ impl Detaching {
                 if self.nets {
                     txn.net_reservations();
                 }
-                self.saved = txn.save(self.secret);
+                self.saved = txn.save(self.secret, self.bounds);
                 self.prepare(txn, world);
                 return Ok(progress);
             }
@@ -219,11 +222,18 @@ impl Detaching {
         let writes = BTreeMap::from_iter(prewrite::writes(txn, world));
         let published = self.publish.iter().map(|(key, value)| (key.clone(), value.clone()));
         let mut published = BTreeMap::from_iter(by_shard(world, published, |(key, _)| key));
+        let order = PublishOrder { above: world.commit_floor(), patience_ms: world.commit_patience_ms() };
+        let order = format::Since(Some(order).filter(|_| world.router.map.has(9)));
+        txn.withdrawn
+            .iter()
+            .filter(|_| order.0.is_some())
+            .for_each(|key| _ = published.entry(world.shard_of(key)).or_default());
         for shard in txn.identity().all_secondaries().into_iter().chain([id.primary]) {
             let [rows, writes] = [&rows, &writes].map(|all| all.get(&shard).map_or(&[][..], Vec::as_slice));
             let (writes, write_bytes) = (writes.len() as u32, writes.iter().map(Mutation::bytes).sum::<usize>() as u32);
             for rows in chunk::all(rows).chain(rows.is_empty().then_some(rows)) {
-                let publish = published.remove(&shard).map(|rows| Publish { start_ts: txn.start_ts, rows }.into());
+                let publish =
+                    published.remove(&shard).map(|rows| Publish { start_ts: txn.start_ts, rows, order }.into());
                 let (rows, ttl_ms, publish) = (rows.into(), self.ttl_ms, format::Since(publish));
                 let prepare = Prepare { txn: id, terms, rows, writes, write_bytes, ttl_ms, publish, nets };
                 txn.call_shard(world, shard, Request::Prepare(prepare));
@@ -243,7 +253,7 @@ impl Detaching {
         let handle = self.handle(txn, world);
         let is_late = world.router.reading(handle.primary).clock > self.reading + MOST_LOST_MS;
         let was_held_up = world.now() - self.sent_at > MOST_LOST_MS * MS;
-        if !(is_late || was_held_up) || !world.router.map.has(8) {
+        if !(is_late || was_held_up) {
             return Ok(self.let_go(txn, world));
         }
         txn.close_calls(world);

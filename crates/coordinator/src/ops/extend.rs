@@ -39,9 +39,9 @@ impl Extending {
         })
     }
 
-    /// The shard knows the last detach's ttl. Before `finalize` this only finds out whether the hold is still there.
+    /// The shard knows the last detach's ttl.
     pub fn restarting(world: &World, handle: HoldHandle) -> Result<Extending, Error> {
-        Ok(Extending { restarts: world.router.map.has(8), ..Extending::new(world, handle, MS)? })
+        Ok(Extending { restarts: true, ..Extending::new(world, handle, MS)? })
     }
 
     pub fn reply(&mut self, response: Response) {

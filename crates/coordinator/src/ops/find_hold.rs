@@ -24,7 +24,6 @@ pub(crate) struct Finding {
 impl Finding {
     pub fn new(world: &World, key: Key) -> Result<Finding, Error> {
         check_key(&key)?;
-        world.require_format(8)?;
         Ok(Finding { key, hold: None, answer: None, give_up_at: world.give_up_at() })
     }
 

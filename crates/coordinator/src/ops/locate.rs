@@ -1,4 +1,4 @@
-//! Fetches the map for an operation that names a shard, or needs a format, which the coordinator has not heard of.
+//! Fetches the map for an operation that names a shard which the coordinator has not heard of.
 //!
 //! Invariant: a token or a handle of this cluster is refused for its shard only under a map as new as the meta leader's.
 //!
@@ -27,8 +27,6 @@ impl Locating {
             }
             Op::Outcome(token) | Op::Settle(token) => (token.cluster, token.primary),
             Op::Raw { group, .. } => (None, group),
-            Op::Detach { ref publish, .. } => return !publish.is_empty() && !world.router.map.has(8),
-            Op::FindHold(_) | Op::Available(_) => return !world.router.map.has(8),
             _ => return false,
         };
         !world.router.has_group(group) && cluster.is_none_or(|cluster| cluster == world.router.map.cluster)

@@ -14,8 +14,10 @@
 //! Each owner has those limits to itself. If all owners' reads together exceed them at a detach, the oldest are forgotten.
 //!
 //! A hold may outlast the rows that it has read, whose keys must then leave the disks. So it saves their hashes.
-//! A scan's bounds cannot be hashed, so from format 8 on it also [seals](sealed) all of this.
+//! A scan's bounds cannot be hashed, so it [seals](sealed) all of this under its handle. One that publishes can be resumed without
+//! that handle. It saves only the [outlines](outline) of its scans, and no seal, so that every resumer has the same guards.
 
+mod outline;
 mod sealed;
 
 use super::Transaction;
@@ -25,6 +27,7 @@ use crate::world::World;
 use leasehold_proto::format::Since;
 use leasehold_proto::limits::{MAX_CLIENT_READ_SET_BYTES, MAX_READ_SET_BYTES};
 use leasehold_proto::{Bytes, Expect, Key, Ranges, Timestamp};
+use outline::{Covered, Outline};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
@@ -57,6 +60,8 @@ pub(crate) struct Footprint {
     sealed: Since<8, Bytes>,
     /// More of `keys`, by their hashes. Each costs [`ITEM_BYTES`].
     hashed: Since<7, BTreeMap<u128, (Timestamp, bool)>>,
+    /// More of `ranges`.
+    outlines: Since<9, Vec<Outline>>,
     /// The next [`Footprint::hand_on`] moves all keys there.
     #[serde(skip)]
     pub hashes_keys: bool,
@@ -205,10 +210,19 @@ impl Footprint {
         reads.ranges.iter().for_each(|it| self.add_range((&it.start, &it.end), &it.written, it.keys()));
     }
 
+    /// Drops the bounds of its scans.
+    pub fn outline_ranges(&mut self) {
+        for outline in self.ranges.drain(..).map(Outline::from) {
+            self.outlines.0.retain(|earlier| !outline.repeats(earlier));
+            self.outlines.0.push(outline);
+        }
+    }
+
     /// Makes the present owner, who has read at this timestamp, an earlier one.
     pub fn hand_on(&mut self, start_ts: Timestamp) {
         let keys = self.keys.values_mut().map(|(at, _)| at);
-        let all = keys.chain(self.ranges.iter_mut().map(|range| &mut range.at)).chain(&mut self.forgotten);
+        let ranges = self.ranges.iter_mut().map(|it| &mut it.at).chain(self.outlines.0.iter_mut().map(|it| &mut it.at));
+        let all = keys.chain(ranges).chain(&mut self.forgotten);
         all.filter(|at| **at == OWN).for_each(|at| *at = start_ts);
         if self.hashes_keys {
             self.hashed.0.extend(self.keys.drain().map(|(key, read)| (xxh3_128(&key), read)));
@@ -223,11 +237,12 @@ impl Footprint {
         let mut sizes = BTreeMap::<Timestamp, (usize, usize)>::new();
         self.keys.iter().for_each(|(key, &(at, _))| sizes.entry(at).or_default().0 += key.len() + ITEM_BYTES);
         self.hashed.0.values().for_each(|&(at, _)| sizes.entry(at).or_default().0 += ITEM_BYTES);
-        for range in &self.ranges {
-            let size = sizes.entry(range.at).or_default();
-            *size = (size.0 + range.bytes(), size.1 + 1);
+        let outlines = self.outlines.0.iter().map(|it| (it.at, it.bytes()));
+        for (at, bytes) in self.ranges.iter().map(|it| (it.at, it.bytes())).chain(outlines) {
+            let size = sizes.entry(at).or_default();
+            *size = (size.0 + bytes, size.1 + 1);
         }
-        let mut ranges = self.ranges.len();
+        let mut ranges = self.ranges.len() + self.outlines.0.len();
         self.bytes = sizes.values().map(|size| size.0).sum();
         while (self.bytes > MAX_READ_SET_BYTES || ranges > MAX_RANGES)
             && let Some((at, size)) = sizes.pop_first()
@@ -238,6 +253,7 @@ impl Footprint {
         self.keys.retain(|_, (at, _)| sizes.contains_key(at));
         self.hashed.0.retain(|_, (at, _)| sizes.contains_key(at));
         self.ranges.retain(|range| sizes.contains_key(&range.at));
+        self.outlines.0.retain(|outline| sizes.contains_key(&outline.at));
     }
 
     /// When the row was last known to be read, and whether it was there.
@@ -245,12 +261,22 @@ impl Footprint {
         let range = self.ranges.iter().rfind(|range| range.covers(key));
         let in_range = range.map(|range| (range.at, range.present.binary_search(&hash(key)).is_ok()));
         let by_key = self.keys.get(key).or_else(|| self.hashed.0.get(&xxh3_128(key)));
-        by_key.copied().max(in_range)
+        let outlined = self.outlines.0.iter().rev().find_map(|it| match it.covers(key) {
+            Covered::Yes { was_present } => Some((it.at, was_present)),
+            Covered::Perhaps | Covered::No => None,
+        });
+        by_key.copied().max(in_range).max(outlined)
+    }
+
+    /// The earliest that it may have been read otherwise. Such a read lifts no guard.
+    fn possible_read(&self, key: &Key) -> Option<Timestamp> {
+        let outlined = self.outlines.0.iter().find(|it| it.covers(key) == Covered::Perhaps);
+        outlined.map(|it| it.at).into_iter().chain(self.forgotten).min()
     }
 
     /// What a row must be like to be written unseen.
     fn guard(&self, key: &Key) -> Expect {
-        match self.last_read(key).or(self.forgotten.map(|at| (at, false))) {
+        match self.last_read(key).or_else(|| Some((self.possible_read(key)?, false))) {
             Some((since, was_present)) if since != OWN => Expect::Unchanged { since, was_present },
             _ => Expect::Any,
         }
@@ -336,6 +362,22 @@ mod tests {
         assert_eq!(guards(&footprint)[..2], [Expect::Any, unchanged(10, false)]);
         footprint.hand_on(Timestamp(20));
         assert_eq!(guards(&footprint)[..2], [unchanged(20, false), unchanged(10, false)]);
+    }
+
+    #[test]
+    fn what_an_outline_has_only_perhaps_read_is_guarded_and_lifts_no_guard() {
+        let keys = ["seat/A1", "seat/B1", "seat/B8", "seat/B9", "seat/C1"].map(Key::from);
+        let mut footprint = Footprint::default();
+        footprint.add_key(&keys[3], true);
+        footprint.hand_on(Timestamp(10));
+        for at in [20, 30] {
+            footprint.add_range((&"seat/".into(), &Some("seat/B1\0".into())), &[], [&keys[1][..]].into_iter());
+            footprint.outline_ranges();
+            footprint.hand_on(Timestamp(at));
+            let guards =
+                [unchanged(at, false), unchanged(at, true), unchanged(at, false), unchanged(10, true), Expect::Any];
+            assert_eq!(keys.each_ref().map(|key| footprint.guard(key)), guards);
+        }
     }
 
     #[test]

@@ -308,8 +308,7 @@ impl Transaction {
             false if self.says_it_is_blind => Pinned::Blind(format::New(())),
             false => Pinned::No,
             true if self.phase == Phase::Ending => Pinned::ForCommit,
-            true if self.pinned => Pinned::Wholly,
-            true => Pinned::ToRows,
+            true => Pinned::Wholly,
         };
         Lock {
             txn,

@@ -26,7 +26,7 @@ use prelocks::Prelocks;
 use read_set::ReadSet;
 pub(crate) use replan::Closed;
 use rustc_hash::FxHashMap;
-pub(crate) use saved::beyond_prefixes;
+pub(crate) use saved::{Bounds, beyond_prefixes};
 use smallvec::SmallVec;
 use std::collections::{BTreeMap, BTreeSet};
 use unheard::Unheard;

@@ -5,7 +5,6 @@
 //! So a resumer reads the hold's write or nothing, and the sale takes the rows away at its own timestamp.
 
 use super::Transaction;
-use crate::world::World;
 use crate::*;
 use leasehold_proto::limits::*;
 use leasehold_proto::*;
@@ -15,11 +14,10 @@ pub(crate) type Rows = BTreeMap<Key, Value>;
 
 impl Transaction {
     /// Judges all that can be known of new and changed rows before their keys are locked.
-    pub fn check_published(&self, world: &World, rows: &Rows) -> Result<(), Error> {
+    pub fn check_published(&self, rows: &Rows) -> Result<(), Error> {
         if rows.is_empty() {
             return Ok(());
         }
-        world.require_format(8)?;
         for key in rows.keys() {
             check_key(key)?;
             if self.delta(key).is_some() || self.reserved(key).is_some() {

@@ -42,12 +42,16 @@ impl RangeRead {
 
     /// Those that had rows.
     pub fn keys(&self) -> impl Iterator<Item = &[u8]> {
+        self.rows().map(|(key, _)| key)
+    }
+
+    fn rows(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
         let mut rest = &self.rows[..];
-        let parts = std::iter::from_fn(move || {
+        let mut part = move || {
             let length = rest.split_off(..size_of::<u32>())?.try_into().ok()?;
             rest.split_off(..u32::from_le_bytes(length) as usize)
-        });
-        parts.step_by(2)
+        };
+        std::iter::from_fn(move || part().zip(part()))
     }
 
     pub fn matches(&self, rows: &[(Key, Value)]) -> bool {
@@ -75,11 +79,13 @@ impl ReadSet {
         self.bytes == 0
     }
 
-    /// Whether the key is known to have been read. Only the latest ranges are looked at.
-    pub fn covers(&self, key: &Key) -> bool {
+    /// What the key is known to have been read as. Only the latest ranges are looked at.
+    pub fn value_of(&self, key: &Key) -> Option<Option<&[u8]>> {
         let within = |range: &RangeRead| range.start <= key && range.end.as_ref().is_none_or(|end| key < end);
         let saw = |range: &RangeRead| within(range) && range.written.binary_search(key).is_err();
-        self.keys.contains_key(key) || self.ranges.iter().rev().take(8).any(saw)
+        let scanned = || self.ranges.iter().rev().take(8).find(|range| saw(range));
+        let in_scan = || Some(scanned()?.rows().find(|(other, _)| other == key).map(|(_, value)| value));
+        self.keys.get(key).map(Option::as_deref).or_else(in_scan)
     }
 }
 

@@ -40,23 +40,44 @@ pub(crate) fn beyond_prefixes() -> Error {
     Error::Forbidden("the certificate does not cover all the keys of that hold".into())
 }
 
+/// How a hold keeps the bounds of its scans out of the nodes' files.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Bounds {
+    Sealed,
+    Outlined,
+    /// Only before format 9, for a hold from before format 8.
+    Bare,
+}
+
+impl Bounds {
+    /// A seal is exact, but takes a handle that seals, and which every resumer has.
+    pub fn of(world: &World, secret: Secret, publishes: bool) -> Bounds {
+        match secret.seals {
+            seals if (publishes || !seals) && world.router.map.has(9) => Bounds::Outlined,
+            true => Bounds::Sealed,
+            false => Bounds::Bare,
+        }
+    }
+}
+
 impl Transaction {
     /// It must be established, with no call or release open.
-    pub fn save(&mut self, secret: Secret) -> Bytes {
+    pub fn save(&mut self, secret: Secret, bounds: Bounds) -> Bytes {
         let number = self.identity().next_seq();
-        let (saved, (footprint, ttls)) = self.saved(secret.seals);
-        let rest = (if secret.seals { footprint.seal(secret, number) } else { footprint }, ttls);
+        let (saved, (footprint, ttls)) = self.saved(secret.seals, bounds);
+        let rest = (if bounds == Bounds::Sealed { footprint.seal(secret, number) } else { footprint }, ttls);
         let mut bytes = postcard::to_stdvec(&saved).expect("writing to memory cannot fail");
         bytes.extend(format::encode(&rest));
         bytes.into()
     }
 
     /// At most.
-    pub fn saved_bytes(&self, seals: bool) -> usize {
-        format::size(&self.saved(seals)) + size_of::<Format>() + if seals { Footprint::SEAL_BYTES } else { 0 }
+    pub fn saved_bytes(&self, seals: bool, bounds: Bounds) -> usize {
+        let seal = if bounds == Bounds::Sealed { Footprint::SEAL_BYTES } else { 0 };
+        format::size(&self.saved(seals, bounds)) + size_of::<Format>() + seal
     }
 
-    fn saved(&self, seals: bool) -> (Saved<'_>, (Footprint, Vec<Option<Ttl>>)) {
+    fn saved(&self, seals: bool, bounds: Bounds) -> (Saved<'_>, (Footprint, Vec<Option<Ttl>>)) {
         let &Transaction {
             start_ts,
             ref reads,
@@ -114,6 +135,9 @@ impl Transaction {
         // Unsealed, an owner who may read more than the hold's first leaves its keys whole, for a node to judge.
         footprint.hashes_keys =
             seals || self.turn().is_none_or(|it| permissions.number(it.hold.number) == it.hold.number);
+        if bounds == Bounds::Outlined && footprint.hashes_keys {
+            footprint.outline_ranges();
+        }
         footprint.hand_on(start_ts);
         let saved = Saved {
             start_ts,

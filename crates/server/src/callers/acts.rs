@@ -173,5 +173,6 @@ pub fn answer(response: &Response) -> Answer<'_> {
         Values { .. } | Rows { .. } | Verified { .. } | Held { .. } | Commits(_) | Writes(_) | Bookmark(..) => OK,
         Readable(_) | Snapshots(_) | Locks(_) | Leases(_) | Activity(_) | Status(_) | JobDone(_) => OK,
         MayBeUndated(_) | Undated(_) | Restores(_) | Lost(_) | Publisher(_) | Found(_) | Available(_) => OK,
+        Published(_) => OK,
     })
 }

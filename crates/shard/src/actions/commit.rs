@@ -43,12 +43,7 @@ pub fn commit<'a>(
     if !commit.carried.is_empty() && holder(slot).is_some_and(|holder| holder.demoted) {
         return Err(Response::Demoted.into());
     }
-    let has_given_up = matches!(waited, Some(Until::RecentTimestamp { last_tick }) if last_tick <= s.oracle.ticks());
-    let is_undated = commit.patience_ms > 0 && !s.oracle.is_recent(call.arrived);
-    if is_undated && !has_given_up {
-        let patience = (u64::from(commit.patience_ms) * MS).saturating_sub(s.cx.micros - call.arrived);
-        return Err(Until::RecentTimestamp { last_tick: s.oracle.last_tick_for(patience) }.into());
-    }
+    let is_undated = await_date(s, call, commit.patience_ms, waited.as_ref())?;
     let at = s.timestamps.lowest_commit(start_ts).map(|lowest| lowest.max(commit.min_commit));
     let encode = |writes| carried::encode(writes, at);
     let carried: SmallVec<[(_, Cow<[u8]>); 1]> =
@@ -78,6 +73,17 @@ pub fn commit<'a>(
     };
     let verdict = verdict::roll_back(s, txn, reason, start_ts, fx);
     Ok(refusal.unwrap_or(Response::Decided(verdict)).into())
+}
+
+/// Waits for a recent timestamp, which keeps commits in order. Returns whether the call has to go ahead without one.
+pub(super) fn await_date(s: &Snapshot, call: &Call, patience_ms: u32, waited: Option<&Until>) -> Act<bool> {
+    let has_given_up = matches!(waited, Some(&Until::RecentTimestamp { last_tick }) if last_tick <= s.oracle.ticks());
+    let is_undated = patience_ms > 0 && !s.oracle.is_recent(call.arrived);
+    if is_undated && !has_given_up {
+        let patience = (u64::from(patience_ms) * MS).saturating_sub(s.cx.micros - call.arrived);
+        return Err(Until::RecentTimestamp { last_tick: s.oracle.last_tick_for(patience) }.into());
+    }
+    Ok(is_undated)
 }
 
 /// Whether the commit would have left a verdict that is still kept, and nothing on another shard.

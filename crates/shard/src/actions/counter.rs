@@ -25,6 +25,8 @@ use std::borrow::Cow;
 const PUSH_UNFOLDED: usize = 16_000;
 /// Past this many on the shard, a counter that cannot fold takes no more deltas.
 const MAX_UNFOLDED: usize = 100_000;
+/// In a cut, `available` looks for lapsed reservations among so many. Pages poll it, so it must not walk them all.
+const MOST_LOOKED_AT: usize = 1_024;
 
 /// What a request wants of one row.
 #[derive(Clone, Copy)]
@@ -140,6 +142,8 @@ pub fn available<'a>(s: &Snapshot, call: &Call, key: &'a Key, fx: &mut Effects<'
     awaited.map_err(|wait| if call.fresh.is_some() { wait } else { Until::Timestamp.into() })?;
     let (counter, _) = find(s, key)?;
     await_word_of(s, call, shrinkers(s, &counter))?;
+    let debtors = counter.shares().take(MOST_LOOKED_AT).filter(|(_, share)| share.debit() > 0);
+    await_cut_off(s, call, debtors.map(|(&txn, _)| txn))?;
     let left = (counter.available() + counted_twice(s, &counter)).clamp(0, i64::MAX.into()) as u64;
     // Whoever is told so will not try a take, which would have the shard ask about the reservations.
     fx.short_of = (left == 0).then_some(key);
@@ -265,10 +269,14 @@ fn creditors<'k>(s: &Snapshot, claims: impl Iterator<Item = (&'k Key, Claim)>, t
 /// Holds a request back for a moment if it would be refused because of reservations whose primaries do not answer. Its own
 /// coordinator may be the first that can ask them.
 pub fn await_couriers(s: &Snapshot, call: &Call, txn: TxnId) -> Act<()> {
+    await_cut_off(s, call, debtors(s, &call.request, txn))
+}
+
+fn await_cut_off(s: &Snapshot, call: &Call, debtors: impl Iterator<Item = TxnId>) -> Act<()> {
     if s.questions.errands.is_empty() {
         return Ok(());
     }
-    await_word_of(s, call, debtors(s, &call.request, txn).filter(|&it| s.questions.needs_courier(s.cx.now, it)))
+    await_word_of(s, call, debtors.filter(|&it| s.questions.needs_courier(s.cx.now, it)))
 }
 
 /// Those who are subtracting from a counter that has too little for the request.

@@ -24,6 +24,7 @@ use leasehold_proto::*;
 
 pub fn prepare<'a>(
     s: &Snapshot,
+    call: &Call,
     prepare: &'a Prepare,
     waited: Option<Until>,
     slot: Option<&Slot>,
@@ -36,8 +37,9 @@ pub fn prepare<'a>(
     if slot.is_none() {
         return Ok(if rows.is_empty() && writes == 0 { Response::Done } else { Response::LockLost }.into());
     } else if matches!(waited, Some(Until::Paid { has_prepared: true })) && publish::is_repeat(s, prepare) {
-        return Ok(Response::Done.into());
+        return Ok(publish::done(s, prepare).into());
     }
+    publish::await_order(s, call, prepare, waited.as_ref())?;
     let hold = Txn { id: terms.resumes.map_or(txn.id, |turn| turn.hold), ..txn };
     let deltas = counter::check_deltas(s, txn.id, rows, fx)?;
     let is_held = |key: &Key| table.held_by(txn.id, key).or_else(|| table.held_by(hold.id, key)).is_some();
@@ -66,7 +68,7 @@ pub fn prepare<'a>(
         // Its resumers prewrite, so readers need not ask about its implicit prepares.
         fx.change(txn.id, Change::Demote);
     }
-    Ok(if owes_rows { Until::Paid { has_prepared: true }.into() } else { Response::Done.into() })
+    Ok(if owes_rows { Until::Paid { has_prepared: true }.into() } else { publish::done(s, prepare).into() })
 }
 
 pub fn detach<'a>(s: &Snapshot, detach: &'a Detach, fx: &mut Effects<'a>) -> Act {

@@ -211,7 +211,7 @@ pub fn run<'a>(s: &Snapshot, call: &'a Call, waited: Option<Until>, fx: &mut Eff
         &Request::Rollback { txn, start_ts } => verdict::rollback(s, txn, start_ts, fx),
         &Request::Outcome { txn, unopened } => verdict::outcome(s, txn, unopened),
         &Request::Abort { txn } => verdict::abort(s, txn, fx),
-        Request::Prepare(prepare) => detach::prepare(s, prepare, waited, slot, fx),
+        Request::Prepare(prepare) => detach::prepare(s, call, prepare, waited, slot, fx),
         Request::Detach(detach) => detach::detach(s, detach, fx),
         Request::Resume(resume) => detach::resume(s, call, resume, fx),
         Request::ExtendHold(extend) => detach::extend(s, extend, fx),

@@ -2,17 +2,17 @@
 //!
 //! Invariant: only a key without a committed row is published, and no copy of a request publishes it a second time.
 //!
-//! Each request counts as a read at its snapshot, so its rows get later versions than that. A copy that comes after the hold
+//! Each request counts as a read at its snapshot, so its rows get later versions than that, and than its client's earlier commits. A copy that comes after the hold
 //! has ended needs a new lock, which has the version of the deletion, and is refused.
 //!
 //! A key's shard knows only who may be publishing it, and the row may lag behind a change. So a search goes on to that one's
 //! primary, whose record has the values and the secret of one detach.
 
 use super::verdict::{self, TxnStatus};
-use super::{Act, Effects, NO_MEMORY, OVERLOADED, Snapshot, absence, detach, invalid, lock, validate};
+use super::{Act, Effects, NO_MEMORY, OVERLOADED, Snapshot, absence, commit, detach, invalid, lock, validate};
 use crate::table::effect::Change;
 use crate::table::published;
-use crate::waits::Until;
+use crate::waits::{Call, Until};
 use leasehold_proto::format::New;
 use leasehold_proto::*;
 
@@ -44,7 +44,9 @@ pub(super) fn is_repeat(s: &Snapshot, prepare: &Prepare) -> bool {
 
 /// The change that publishes a request's rows, for a transaction that is about to prepare.
 pub(super) fn judge<'a>(s: &Snapshot, prepare: &Prepare, hold: TxnId, fx: &mut Effects) -> Act<Option<Change<'a>>> {
-    let Some(Publish { start_ts, rows }) = prepare.publish.0.as_deref().filter(|_| !is_repeat(s, prepare)) else {
+    let Some(publish @ Publish { start_ts, rows, .. }) =
+        prepare.publish.0.as_deref().filter(|_| !is_repeat(s, prepare))
+    else {
         return Ok(None);
     };
     let (txn, start_ts, table) = (prepare.txn.id, *start_ts, &s.state.table);
@@ -73,9 +75,22 @@ pub(super) fn judge<'a>(s: &Snapshot, prepare: &Prepare, hold: TxnId, fx: &mut E
     if !s.has_room(hold, 0, published::memory(&rows), true) {
         return Err(NO_MEMORY);
     }
-    fx.read_at = start_ts;
-    let rows = New((start_ts, rows, format::Since(written)));
+    fx.read_at = publish.floor();
+    let rows = New((publish.floor(), rows, format::Since(written)));
     Ok(Some(if hold == txn { Change::Publish(rows) } else { Change::PublishLater(rows) }))
+}
+
+/// Rows are ordered like any commit, so their request waits for the oracle as long. The shard's own commit waits less, since
+/// it also frees keys.
+pub(super) fn await_order(s: &Snapshot, call: &Call, prepare: &Prepare, waited: Option<&Until>) -> Act<()> {
+    let Some(order) = prepare.order().filter(|_| !is_repeat(s, prepare)) else { return Ok(()) };
+    commit::await_date(s, call, order.patience_ms, waited).map(drop)
+}
+
+/// The answer to a request that has nothing left to write.
+pub(super) fn done(s: &Snapshot, prepare: &Prepare) -> Response {
+    let has_committed = prepare.order().is_some() && prepare.terms.resumes.is_none();
+    if has_committed { Response::Published(New(s.timestamps.max_read_ts())) } else { Response::Done }
 }
 
 /// A resumer may ask for a share in a key that its hold has, and the published value is no number of the counter's.

@@ -200,7 +200,7 @@ pub fn highest_timestamp(request: &Request) -> Timestamp {
         Request::ListWrites(list) => list.txns.iter().map(|&(at, _)| at).max().unwrap_or_default(),
         Request::Reopen(reopen) => reopen.0.at,
         Request::Undated(at) => at.0,
-        Request::Prepare(prepare) => prepare.publish.0.as_ref().map_or(Timestamp::NONE, |publish| publish.start_ts),
+        Request::Prepare(prepare) => prepare.publish.0.as_ref().map_or(Timestamp::NONE, |publish| publish.floor()),
         Request::Replay(replay) => replay.0.owner.max(replay.0.ended_at.unwrap_or_default()),
         // The leader has unwrapped it.
         Request::Restoring(_) => Timestamp::NONE,

@@ -225,6 +225,7 @@ impl Leader {
                 self.oracle.expect_commits(cx.micros);
                 self.note_commit_layout(cx, call.layout);
             }
+            Request::Prepare(ref prepare) if prepare.order().is_some() => self.oracle.expect_commits(cx.micros),
             Request::Resume(Resume { hold, .. }) => {
                 self.state.holds.resumer_of(hold).into_iter().for_each(|it| self.expire(cx, it))
             }

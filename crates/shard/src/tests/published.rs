@@ -13,7 +13,8 @@ impl Rig {
     }
 
     fn prepare(&mut self, txn: Txn, key: Key, ttl_ms: u32) {
-        let publish = Publish { start_ts: self.timestamp(), rows: vec![(key, "held".into())] };
+        let publish =
+            Publish { start_ts: self.timestamp(), rows: vec![(key, "held".into())], order: Default::default() };
         let (terms, rows, publish) = (Terms::default(), Vec::new(), Since(Some(publish.into())));
         self.send(
             1,

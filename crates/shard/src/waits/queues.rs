@@ -57,7 +57,7 @@ pub fn objection(lock: &Lock, index: usize, value: Option<&[u8]>, version: Times
     let (key, expect) = &lock.keys[index];
     if !expect.allows(value) || !expect.allows_version(version) {
         Some(Response::Unexpected { key: key.clone() })
-    } else if lock.is_pinned() && version > lock.start_ts && expect.share().is_none() {
+    } else if version > lock.start_ts && (lock.is_pinned() && expect.share().is_none() || expect.outdates(value)) {
         Some(Response::Conflict { key: key.clone() })
     } else {
         None

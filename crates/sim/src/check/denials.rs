@@ -61,9 +61,9 @@ pub fn check(history: &History, versions: &Versions, findings: &mut Findings) {
                 "judged: keys passed over",
                 denial.answered >= denial.asked + PATIENCE
                     || keys.iter().any(|offer| judge.may_be_taken(txn, denial, offer))
-                    || judge.may_be_pinned(txn, denial),
+                    || judge.may_be_pinned(txn, denial, &[]),
             ),
-            Denied::Move => ("judged: conflicts of locks", judge.may_be_pinned(txn, denial)),
+            Denied::Move(keys) => ("judged: conflicts of locks", judge.may_be_pinned(txn, denial, keys)),
         };
         findings.tally.count(kind);
         if !has_cause {
@@ -129,7 +129,7 @@ impl<'a> Judge<'a> {
         let last =
             self.last_detacher(owner.family(), denial).filter(|last| detach_asked(owner) <= detach_asked(last))?;
         let is_heard = owner.hold.is_none() && std::ptr::eq(owner, last) || denial.answered < denial.asked + PATIENCE;
-        let is_netted = self.history.logs_undated && is_heard && last.deltas.contains_key(key);
+        let is_netted = is_heard && last.deltas.contains_key(key);
         is_netted.then(|| if std::ptr::eq(owner, last) { debit(last, key) } else { 0 })
     }
 
@@ -199,7 +199,8 @@ impl<'a> Judge<'a> {
     }
 
     /// Whether something that the transaction has read may have changed by the end of the call, or been too large.
-    fn may_be_pinned(&self, txn: &TxnRecord, denial: &Denial) -> bool {
+    /// A first lock call moves past the last versions of the keys that it `wants`, so those may have changed and changed back.
+    fn may_be_pinned(&self, txn: &TxnRecord, denial: &Denial, wants: &[Key]) -> bool {
         let Some(first) = txn.reads.first() else { return txn.pinned || !txn.unlocked.is_empty() };
         let has_read = |key: &Key| {
             txn.reads.iter().any(|read| read.seen.shows(key).is_some()) || txn.unlocked.iter().any(|it| it.key == *key)
@@ -210,9 +211,16 @@ impl<'a> Judge<'a> {
         };
         let has_large_writes =
             txn.reads.iter().flat_map(|read| read.own.values().flatten()).any(|it| it.len() > SMALL_VALUE);
-        txn.pinned
-            || has_large_writes
-            || self.versions.0.iter().any(|(key, versions)| has_read(key) && versions.iter().any(is_in_the_way))
+        let is_first = txn.hold.is_none() && txn.first_lock_call == Some(denial.asked);
+        let has_changed_back = |key: &Key, last: &Version| {
+            let is_as_read = last.value.is_none() && self.versions.value(key, first.at).is_none();
+            let is_shown = self.history.undecided_until(last.writer) <= denial.asked;
+            is_first && wants.contains(key) && is_as_read && is_shown
+        };
+        let has_changed = |(key, versions): (&&Key, &Vec<Version>)| {
+            has_read(key) && versions.iter().rfind(|it| is_in_the_way(it)).is_some_and(|it| !has_changed_back(key, it))
+        };
+        txn.pinned || has_large_writes || self.versions.0.iter().any(has_changed)
     }
 }
 

@@ -106,7 +106,7 @@ pub fn judge(history: &History, timeline: &Timeline, findings: &mut Findings) {
     resumers::check(history, &versions, findings);
     counters::check(history, &versions, findings);
     denials::check(history, &versions, findings);
-    order::check(history, timeline, findings);
+    order::check(history, &versions, timeline, findings);
     feed::check(history, &versions, findings);
     // A slow node is part of a majority, and a congested or stalled one still answers heartbeats in time.
     let strict = &timeline.overlooking(Trouble::Slow);

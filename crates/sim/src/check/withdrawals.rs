@@ -28,7 +28,7 @@ pub fn check(history: &History, versions: &Versions, findings: &mut Findings) {
                         findings.broken(Promise::Published, what);
                     }
                 }
-                Some(None) if follows_a_published_row && history.has_withdrawals => {
+                Some(None) if follows_a_published_row && history.began_finalized => {
                     let what = format!("a restore would take the end of the published {key:?} at {at} for a refund");
                     findings.broken(Promise::Published, what);
                 }

@@ -65,6 +65,7 @@ impl Planner<'_> {
                 [vec![Basket(Step::Find), Resume], then].concat()
             }
             6 => vec![Basket(Step::Find), self.pause(), Basket(Step::Find), Basket(Step::ResumeUnused)],
+            7 if self.rng.random() => self.slow_buyer(),
             7 => vec![Run(Op::Scan { start: Key::new(), end: None, limit: 100, order: Order::Ascending })],
             // A refund frees seats for later baskets.
             _ => {
@@ -74,6 +75,13 @@ impl Planner<'_> {
         }
     }
 
+    /// Looks at a seat, and wants it once a basket may have come and gone.
+    fn slow_buyer(&mut self) -> Vec<Action> {
+        let (seat, expect) = (pick(self.rng, self.keys), pick(self.rng, &[Expect::Absent, Expect::Any]));
+        let (look, lock) = (Op::Get(vec![seat.clone()]), Op::Lock { keys: vec![(seat, expect)], wait: SECOND });
+        vec![Action::Run(look), Action::Sleep(self.rng.random_range(0..3 * SECOND)), Action::Run(lock)]
+    }
+
     fn filled_basket(&mut self) -> Vec<Action> {
         let offers = self.keys.choose_multiple(self.rng, 6).map(|key| (key.clone(), Expect::Absent));
         let (keys, wait) = (Vec::from_iter(offers), pick(self.rng, &[0, SECOND, 3 * SECOND]));
@@ -81,7 +89,7 @@ impl Planner<'_> {
             0 => Op::Lock { keys: keys[..1].to_vec(), wait },
             _ => Op::SkipLocked { keys, limit: self.rng.random_range(1..=3) },
         };
-        let mut steps = Vec::from_iter(self.rng.random_ratio(1, 4).then(|| self.read()));
+        let mut steps = Vec::from_iter(self.rng.random::<bool>().then(|| self.read()));
         steps.push(Action::Run(seats));
         steps.extend(self.rng.random::<bool>().then_some(Action::WriteHeld));
         steps.extend(self.rng.random_ratio(1, 4).then(|| self.anything()));
@@ -124,6 +132,7 @@ impl Planner<'_> {
         let mut steps = Vec::from_iter(self.rng.random_ratio(1, 4).then(|| self.withdraw()));
         steps.extend(self.rng.random_ratio(1, 3).then(|| self.anything()));
         steps.extend(self.rng.random_ratio(1, 3).then_some(Action::WriteHeld));
+        steps.extend(self.rng.random::<bool>().then(|| Action::Write(pick(self.rng, self.keys))));
         if self.rng.random_ratio(1, 6) {
             // Its prewrites are left for the next resumer to find.
             let commit = Action::Impatiently(Op::Commit { wait: 0 }, self.rng.random_range(0..2 * MS));

@@ -85,15 +85,19 @@ impl World {
 
     /// The resumer starts with all that the old owner had, but for its snapshot.
     pub(super) fn resumed(&mut self, txn: TxnIndex, handle: HoldHandle) {
+        let began_finalized = self.history.began_finalized;
         let gave_it = |old: &&mut TxnRecord| old.is_handed_on() && old.gives(handle);
         let old = self.history.txns.iter_mut().rfind(gave_it).expect("a handle of no transaction");
         old.detach.iter_mut().for_each(|detach| detach.resumers.push(txn));
         let (writes, mut inherited, locks) = (old.writes.clone(), old.bequest(), old.locks.clone());
         let detach = old.detach.as_ref().expect("it has detached");
-        if handle.with_secret(detach.secret) != handle {
+        if handle.with_secret(detach.secret) != handle && !began_finalized {
             inherited.seal_reads();
         }
-        let published = old.published.clone().into_iter().chain(detach.publish.clone()).collect();
+        let published: Rows = old.published.clone().into_iter().chain(detach.publish.clone()).collect();
+        if !published.is_empty() {
+            inherited.round_scans();
+        }
         let (deltas, added_to, reservations) = (old.deltas.clone(), old.added_to.clone(), old.reservations.clone());
         let (ttls, &mut TxnRecord { lease_ms, max_hold, .. }) = (old.ttls.clone(), old);
         let new = &mut self.history.txns[txn];

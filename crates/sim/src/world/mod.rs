@@ -220,8 +220,7 @@ impl World {
             history: History {
                 map: map.clone(),
                 distance: setup.regions.farthest(),
-                has_withdrawals: map.has(9),
-                logs_undated: map.has(8),
+                began_finalized: map.has(9),
                 ..History::default()
             },
             map: Arc::new(map),

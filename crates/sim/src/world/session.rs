@@ -119,6 +119,9 @@ impl World {
             }
             _ => {}
         }
+        if !matches!(op, Op::Get(_) | Op::Scan { .. } | Op::Page { .. } | Op::StartTs) {
+            self.history.txns[txn].first_lock_call.get_or_insert(self.now);
+        }
         if let Op::Commit { .. } = op {
             self.history.txns[txn].commit_began.get_or_insert(self.now);
         }

@@ -21,6 +21,10 @@ struct Basket {
 impl Workload<'_> {
     /// After any failure it is left to lapse.
     pub async fn publish(&mut self) -> Result<()> {
+        // Before `finalize` a found hold takes every row for read, and published rows are in no order.
+        if self.session.db().map().has(9) && self.chance(0.3) {
+            self.trial().await?;
+        }
         let name = self.session.next_name();
         let mut basket = Basket { id: format!("{}{BASKETS}id/{name}", self.prefix), name, rows: BTreeMap::new() };
         let Ok(txn) = self.session.db().begin().await else { return Ok(()) };

@@ -3,6 +3,7 @@
 //! Invariant: the part in the clear names no key that was read, and guards at least the rows that the sealed part does.
 //!
 //! It has the time of the earliest read, so a resumer who has only a node's proof of the secret takes every row for read.
+//! That is left only for the holds that published before format 9.
 //! It also has the prefixes that the reads are under, so a node can keep them from a certificate that lacks one.
 
 use super::Footprint;
@@ -27,7 +28,8 @@ impl Footprint {
     /// After [`Footprint::hand_on`].
     pub fn seal(mut self, secret: Secret, number: u32) -> Footprint {
         let reads = self.keys.values().chain(self.hashed.0.values()).map(|&(at, _)| at);
-        let Some(earliest) = reads.chain(self.ranges.iter().map(|range| range.at)).min() else { return self };
+        let scans = self.ranges.iter().map(|it| it.at).chain(self.outlines.0.iter().map(|it| it.at));
+        let Some(earliest) = reads.chain(scans).min() else { return self };
         let forgotten = Some(self.forgotten.map_or(earliest, |since| since.min(earliest)));
         let prefixes = std::mem::take(&mut self.prefixes);
         let sealed = Since(secret.seal(number, format::encode(&self)).into());

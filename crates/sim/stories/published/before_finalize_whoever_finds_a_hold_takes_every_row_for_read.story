@@ -1,4 +1,5 @@
 # Only the basket's own handle opens what it has read.
+old builds
 ann: get account/ann
 ann: lock order/7
 ann: detach 1m seat/A1=ann
