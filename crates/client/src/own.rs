@@ -99,9 +99,6 @@ impl Client {
     /// After a restore, what is from another cluster is no mistake: its history has gone. The map cannot say, since an idle
     /// client's is old. A leader of 0.5.0 may vouch for any timestamp since its restore, so this asks about one from before.
     pub(crate) async fn expect_never_restored(&self) -> Result<()> {
-        if !self.has_format_8().await? {
-            return Ok(());
-        }
         match self.snapshot_call(SnapshotCall::Vouch(New(Timestamp::NONE))).await? {
             Response::Done => Ok(()),
             refusal => Err(refusal.into()),

@@ -87,12 +87,7 @@ impl Subscription {
     /// In its place, if `from` is a watch's cursor and not a snapshot's timestamp.
     pub fn open_at(map: &ClusterMap, who: &Subscriber, from: Cursor, heard: Timestamp) -> Result<Request, Error> {
         let from = from.place_in(map.cluster)?;
-        opening(
-            map,
-            who,
-            if map.has(8) { Opening::Cursor(format::New(from)) } else { Opening::From(Some(from)) },
-            heard,
-        )
+        opening(map, who, Opening::Cursor(format::New(from)), heard)
     }
 
     /// In its place, if it goes on past commits that are still to be handled.

@@ -137,8 +137,6 @@ pub struct Consumers {
     bookmarks: Bookmarks,
     updates: Vec<Update>,
     window_ms: u64,
-    /// Until then no origin is recorded.
-    pub has_format_8: bool,
     /// Nobody counts as silent from before this. It was last known to be listening at the second.
     listening: (u64, u64),
     heard_at: BTreeMap<Id, u64>,
@@ -150,7 +148,7 @@ impl Consumers {
     pub fn new(bookmarks: Bookmarks, window_ms: u64, now_ms: u64) -> Consumers {
         let (updates, heard_at, dropped_until, next_cut_at) = Default::default();
         let listening = (now_ms, now_ms);
-        Consumers { bookmarks, updates, window_ms, has_format_8: true, listening, heard_at, dropped_until, next_cut_at }
+        Consumers { bookmarks, updates, window_ms, listening, heard_at, dropped_until, next_cut_at }
     }
 
     /// To be logged before any answer leaves.
@@ -219,7 +217,7 @@ impl Consumers {
             (Subscribe::Advance(..), Some(Origin::Disproved)) => return Response::Replaced,
             (_, Some(Origin::Disproved)) => return Response::TooOld,
             (_, Some(origin)) if !has_no_place => origin,
-            (Subscribe::Open(None), _) if who.named && self.has_format_8 => Origin::Assumed,
+            (Subscribe::Open(None), _) if who.named => Origin::Assumed,
             _ => Origin::Stated,
         };
         let ahead = match (known.and_then(|known| known.ahead.0.as_deref().copied()), stretch, step) {

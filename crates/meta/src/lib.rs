@@ -447,10 +447,7 @@ impl Machine for Meta {
                 None => return Ok(()),
             },
             Request::Subscribe(who, step) => match leader.timestamp(cx) {
-                Some(_) => {
-                    leader.consumers.has_format_8 = self.applied.map.has(8);
-                    leader.consumers.subscribe(*who, step, &leader.timeline, cx.now)
-                }
+                Some(_) => leader.consumers.subscribe(*who, step, &leader.timeline, cx.now),
                 None => return Ok(()),
             },
             Request::Command(ref command) if let Command::Restored(New(backup)) = **command => {

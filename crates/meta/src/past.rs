@@ -37,7 +37,7 @@ impl Leader {
                     "that time is {:.1} s in the future, by the cluster's clock",
                     ahead as f64 / 1e6
                 )),
-                _ => self.find_time(cx, wall),
+                _ => self.find_time(wall),
             },
             SnapshotCall::Keep { name, at, keep_ms } => {
                 self.change_name(owner, NameChange { name, at, keep_ms: Some(keep_ms), heard })
@@ -56,10 +56,10 @@ impl Leader {
         response
     }
 
-    fn find_time(&self, cx: &Context, wall: u64) -> Response {
+    fn find_time(&self, wall: u64) -> Response {
         let is_dated = |at, shard| self.dated.get(&(shard as GroupId)).is_some_and(|dated| dated.contains(&at));
         match self.calendar.place(wall, self.timeline.latest()).map(|at| self.unless_unreadable(at)) {
-            Some(Response::Readable(at)) if cx.map.has(8) && !(0..self.map.shards.len()).all(|it| is_dated(at, it)) => {
+            Some(Response::Readable(at)) if !(0..self.map.shards.len()).all(|it| is_dated(at, it)) => {
                 Response::MayBeUndated(format::New(at))
             }
             found => found.unwrap_or(Response::TooOld),

@@ -40,35 +40,8 @@ impl Consumers {
 }
 
 impl Client {
-    /// Makes a consumer's call. Its owner is left out until the cluster can record one.
     pub(super) async fn subscribe(&self, request: Request) -> Result<Response> {
-        if let Request::Subscribe(who, step) = &request
-            && !who.program.0.is_empty()
-            && !self.has_format_8().await?
-        {
-            let who = leasehold_proto::Subscriber { program: Default::default(), ..(**who).clone() };
-            match self.call_leader(META, Request::Subscribe(who.into(), *step)).await?.response {
-                // The upgrade has been finalized meanwhile.
-                Response::OtherOwner(_) => {}
-                response => return Ok(response),
-            }
-        }
         Ok(self.call_leader(META, request).await?.response)
-    }
-
-    /// Nothing else tells a client that only watches of a `finalize`, and its name would be left for another to claim.
-    pub(crate) async fn has_format_8(&self) -> Result<bool> {
-        let map = self.map();
-        if map.has(8) {
-            return Ok(true);
-        }
-        let probed = self.call_leader(META, Request::Probe).await?.response;
-        if matches!(probed, Response::Leader { epoch, .. } if epoch <= map.epoch) {
-            return Ok(false);
-        }
-        let newest = self.call_leader(META, Request::Map).await?.response;
-        self.pool().gather_maps();
-        Ok(matches!(newest, Response::Map(Some(map)) if map.has(8)))
     }
 }
 
