@@ -41,3 +41,18 @@ Two such certificates from 0.4.1 still share their owner, and so do two of one n
 **What cannot be fixed.** Two programs with one certificate, or without TLS, look like one that has restarted.
 
 **Tests.** The one above, `a_client_from_before_finalize_claims_its_names_afterwards`, `a_certificate_with_equal_limits_cannot_move_anothers_consumer`, `an_open_watch_fails_once_its_dropped_name_belongs_to_another`, `a_renewal_has_the_first_owner_whatever_has_become_of_that_certificate` and `every_part_of_a_name_belongs_to_the_first_program_that_claims_one`.
+
+## One name from two authorities
+
+**Found by** an independent reader of this journal (a model), as a suspect. It showed on real processes: while the nodes trusted two authorities, each one's `client` watched under one name, and the first program skipped an order.
+Every authority begins with a `client`, so a change of the authority makes that pair by default.
+
+**Fix.** Every certificate that `certs` issues gets an owner with a random suffix, unless it renews. That replaces the rule about names that the authority has issued before.
+
+**Not chosen.** With the issuer in the owner, every consumer would be refused after a change of your own authority, where the name is what stands for the program.
+
+**Cost.** A new authority's certificate needs `--renews` even if it keeps its name, as the manual already said.
+
+**What cannot be fixed.** Two certificates of one name that have been issued already, with no owner of their own, look like a certificate and its renewal.
+
+**Test.** The last lines of `a_name_that_is_issued_again_has_another_owner_unless_it_renews`.

@@ -636,7 +636,7 @@ fn a_name_that_is_issued_again_has_another_owner_unless_it_renews() {
         load(dir.path(), to).own().access.owner.clone()
     };
     let [first, second, third] = ["first", "second", "third"].map(|to| take_away(to, &[]));
-    assert!(&*first == "shop" && first != second && first != third && second != third, "{first} {second} {third}");
+    assert!(first != second && first != third && second != third, "{first} {second} {third}");
     assert_eq!(take_away("by-path", &["--renews", dir.path().join("first").to_str().unwrap()]), first);
     assert_eq!(take_away("by-owner", &["--renews", &second]), second);
 
@@ -644,6 +644,8 @@ fn a_name_that_is_issued_again_has_another_owner_unless_it_renews() {
     server_support::issue(&new, &["--role", "client", "--name", "renewed", "--renews", old.to_str().unwrap()]);
     server_support::issue(&new, &["--role", "client", "--name", "shop"]);
     assert_ne!(load(&new, "shop").own().access.owner, first, "a renewal has brought that owner to the new authority");
+    let [ours, theirs] = [&certs, &new].map(|authority| load(authority, "client").own().access.owner.clone());
+    assert_ne!(ours, theirs, "each authority's first of that name");
 }
 
 #[test]

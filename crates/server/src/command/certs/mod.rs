@@ -137,11 +137,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
     for holder in all.into_iter().filter(|&holder| args.role.is_none_or(|role| role == holder)) {
         let role = format!("{holder:?}").to_lowercase();
         let name = args.name.as_ref().unwrap_or(&role);
-        // The earlier one may be another program's, on the machine to which its folder has moved.
-        let apart = || register.knows(name).then(|| format!("{name}-{:08x}", rand::random::<u32>()).into());
-        let (owner, key) = (owner.clone().or_else(apart), new_key()?);
-        let certificate =
-            leaf(holder, name, owner.as_deref(), &permissions, &hosts, args.days)?.signed_by(&key, &issuer)?;
+        // Another program may have a certificate of this name, from this authority or from one that the nodes trust too.
+        let apart = || format!("{name}-{:08x}", rand::random::<u32>()).into();
+        let (owner, key) = (owner.clone().unwrap_or_else(apart), new_key()?);
+        let certificate = leaf(holder, name, &owner, &permissions, &hosts, args.days)?.signed_by(&key, &issuer)?;
         let (folder, pem, key) = (args.dir.join(name), certificate.pem(), key.serialize_pem());
         // A folder that is cut short lacks its key, and not its list.
         let mut files = Vec::from_iter(revoked.as_deref().map(|lists| (Tls::REVOKED_FILE, lists)));
@@ -196,7 +195,7 @@ fn authority(name: &str) -> CertificateParams {
 fn leaf(
     holder: Holder,
     name: &str,
-    owner: Option<&str>,
+    owner: &str,
     permissions: &Permissions,
     hosts: &[String],
     days: u32,
@@ -205,7 +204,7 @@ fn leaf(
     let mut names = vec![role.dns_name().to_owned()];
     names.extend(hosts.iter().filter(|_| listens).cloned());
     let mut params = named(CertificateParams::new(names)?, name, days);
-    for uri in Access::limit_names(permissions).into_iter().chain(owner.map(Access::owner_name)) {
+    for uri in Access::limit_names(permissions).into_iter().chain([Access::owner_name(owner)]) {
         params.subject_alt_names.push(SanType::URI(uri.try_into()?));
     }
     params.key_usages = vec![KeyUsagePurpose::DigitalSignature];

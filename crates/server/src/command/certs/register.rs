@@ -134,11 +134,6 @@ impl<'a> Register<'a> {
         Ok(())
     }
 
-    /// Whether a certificate has been issued under this name, or with it as its owner.
-    pub fn knows(&self, name: &str) -> bool {
-        self.issued.values().any(|it| it.goes_by(name))
-    }
-
     /// `which` is as for [`Register::revoke`], or is the owner itself, as a refused watch names it.
     /// The certificate may be revoked, and at a path it may be another authority's.
     pub fn renewed(&self, which: &str) -> Result<Credential> {
