@@ -66,12 +66,13 @@ async fn a_consumer_of_the_old_cluster_is_lost_until_it_starts_from_a_new_snapsh
 async fn a_consumer_that_came_to_the_new_cluster_before_the_restore_is_told_too() {
     let old = Site::start(1, 1);
     let backup = back_up(&old);
-    come_early(&["restore", &backup]).await;
-    come_early(&["restore", &backup, "--prefix", "outbox/"]).await;
+    let [empty, shared] = [(); 2].map(|()| Site::start(1, 1));
+    shared.ok(&["put", "another/shop", "ann"]);
+    come_early(empty, &["restore", &backup]).await;
+    come_early(shared, &["restore", &backup, "--prefix", "outbox/"]).await;
 }
 
-async fn come_early(restore: &[&str]) {
-    let new = Site::start(1, 1);
+async fn come_early(new: Site, restore: &[&str]) {
     let db = connect(&new).await;
     drop(open(&db, named("stopped")).await.unwrap());
     let mut running = open(&db, named("running")).await.unwrap();
@@ -283,18 +284,23 @@ async fn a_consumer_that_came_before_the_restore_is_told_although_it_has_had_a_c
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_restore_of_a_clusters_own_backup_or_of_one_range_among_others_loses_none_of_its_names() {
+async fn a_restore_of_a_clusters_own_backup_loses_no_name_and_one_of_a_range_none_that_has_had_commits() {
     let (site, other) = (Site::start(1, 1), Site::start(1, 1));
     let (own, foreign, db) = (back_up(&site), back_up(&other), connect(&site).await);
     site.ok(&["delete", "outbox/1"]);
-    site.ok(&["put", "seat/1", "ann"]);
     drop(open(&db, named("outbox")).await.unwrap());
     site.ok(&["restore", &own, "--overwrite"]);
-    drop(open(&db, named("new")).await.unwrap());
+    open(&db, named("new")).await.unwrap();
+    let mut outbox = open(&db, named("outbox")).await.unwrap();
+    let commit = outbox.next().await.unwrap();
+    assert_eq!(commit.writes, [("outbox/1".into(), Some("refund".into()))]);
+    outbox.consumer().acknowledge(commit.cursor).await.unwrap();
+    drop(outbox);
+
     site.ok(&["delete", "outbox/1"]);
     site.ok(&["restore", &foreign, "--prefix", "outbox/"]);
-    for (name, value) in [("outbox", Some("refund".into())), ("new", None)] {
-        let commit = open(&db, named(name)).await.unwrap().next().await.unwrap();
-        assert_eq!(commit.writes, [("outbox/1".into(), value)]);
+    let mut outbox = open(&db, named("outbox")).await.unwrap();
+    for value in [None, Some("refund".into())] {
+        assert_eq!(outbox.next().await.unwrap().writes, [("outbox/1".into(), value)]);
     }
 }

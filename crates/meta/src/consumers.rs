@@ -16,10 +16,10 @@
 //! begins, it counts as lost. A name that survives may have come further than its bookmark says, so all history that is
 //! left is kept for it. It may also have stepped back, so it too must say where it is.
 //!
-//! A restore from another cluster, of however few rows, has lost all that cluster's names in the same way. If this one takes that
-//! one's place, one of them may have come here before the restore did, and been taken for a new one. So a name that began at the
-//! present is then lost too. It may not have been told, and go on from a later cursor. Only a timestamp, as of a new snapshot,
-//! begins it anew.
+//! A restore from another cluster, of however few rows, has lost all that cluster's names in the same way. One of them may have come
+//! here before the restore did, and been taken for a new one. So a name that began at the present is lost too, unless only a part
+//! is restored and it has handled commits of this cluster's. It may not have been told, and go on from a later cursor. Only a
+//! timestamp, as of a new snapshot, begins it anew.
 
 use super::shares::full_pool;
 use super::timeline::Timeline;
@@ -343,11 +343,13 @@ impl Consumers {
         self.log(Update::Restored(New(at)));
     }
 
-    /// The map's last restore began at this timestamp. If that is news, it has lost only the names that are unknown here.
+    /// The map's last restore began at this timestamp. If that is news, it was only of a part.
     pub fn notice_restore(&mut self, at: Timestamp) {
         if at > self.bookmarks.restored_at.0 {
-            let mut own = self.bookmarks.consumers.clone();
-            own.retain(|_, it| it.origin.0 == Origin::Assumed);
+            let has_had_commits = |name| self.parts_of(name).any(|(_, part)| part.bookmark.quiet_since > part.began);
+            let assumed = self.bookmarks.consumers.iter().filter(|(_, it)| it.origin.0 == Origin::Assumed);
+            let own = assumed.filter(|((name, _), _)| has_had_commits(name)).map(|(id, it)| (id.clone(), it.clone()));
+            let own = Vec::from_iter(own);
             self.replaced(at);
             own.into_iter().for_each(|(id, consumer)| self.update(id, Some(consumer)));
         }
@@ -743,16 +745,17 @@ mod tests {
 
     /// 0.5.0 noted such a restore only in the map.
     #[test]
-    fn a_restore_of_some_rows_loses_the_unknown_names_and_no_other() {
-        let (mut old, mut logged) = (with(&[("own", HOUR)]), Bookmarks::default());
+    fn a_restore_of_a_part_loses_the_names_that_have_had_no_commit_here() {
+        let (mut old, mut logged) = (with(&[("own", HOUR), ("early", HOUR)]), Bookmarks::default());
+        advance(&mut old, "own", 2 * HOUR, 2 * HOUR);
         old.notice_restore(at(2 * HOUR));
         assert_eq!(open(&mut old, "dropped", None, 2 * HOUR), None);
         old.drop_all_parts("dropped".into(), 2 * HOUR);
         old.take_updates().into_iter().for_each(|update| logged.apply(update));
         let mut consumers = Consumers::new(logged, 600_000, 0);
         consumers.notice_restore(at(2 * HOUR));
-        let begins = ["own", "outbox", "dropped"].map(|name| open(&mut consumers, name, None, 3 * HOUR));
-        assert_eq!(begins, [Some(place(HOUR)), None, Some(place(3 * HOUR))]);
+        let begins = ["own", "early", "outbox", "dropped"].map(|name| open(&mut consumers, name, None, 3 * HOUR));
+        assert_eq!(begins, [Some(place(2 * HOUR)), None, None, Some(place(3 * HOUR))]);
     }
 
     #[test]

@@ -27,7 +27,7 @@ pub struct Restores {
 pub struct ForeignBackup {
     /// The highest timestamp in it.
     pub last: Timestamp,
-    /// All of it is restored, or this cluster has no rows. So its cluster's consumers may have come here already.
+    /// All of it is restored, so any consumer here may be its cluster's.
     pub is_whole: bool,
 }
 

@@ -397,10 +397,7 @@ impl Args {
 /// Neither a timestamp nor a consumer's name from another cluster may pass for one of this cluster's.
 async fn skip_past(db: &Client, last: Timestamp, is_own: bool, scope: Scope<'_>) -> Result<()> {
     let request = if !is_own {
-        // After its first restore, a cluster has taken no unknown name for a new one.
-        let is_first = db.map().restored.0.at == Timestamp::NONE;
-        let is_whole =
-            matches!(scope, Scope::Cluster) || is_first && ReadOnly::new(db).target(true).await? == Target::Empty;
+        let is_whole = matches!(scope, Scope::Cluster);
         Request::Command(leasehold_proto::Command::Restored(New(ForeignBackup { last, is_whole })).into())
     } else if db.timestamp().await? <= last {
         Request::SkipPast(last)
