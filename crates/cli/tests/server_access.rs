@@ -615,11 +615,12 @@ fn a_renewal_has_the_first_owner_whatever_has_become_of_that_certificate() {
         Tls::load(certs.join(name)).unwrap().own().access.owner.to_string()
     };
     issue(&old, &["--role", "client", "--name", "mailer"]);
+    let first = Tls::load(old.join("mailer")).unwrap().own().access.owner.to_string();
     issue(&old, &["--revoke", "mailer"]);
     std::fs::remove_dir_all(old.join("mailer")).unwrap();
-    assert_eq!(renew(&old, "second", "mailer"), "mailer");
-    assert_eq!(renew(&old, "third", "second"), "mailer");
-    assert_eq!(renew(&new, "fourth", old.join("third").to_str().unwrap()), "mailer");
+    assert_eq!(renew(&old, "second", "mailer"), first);
+    assert_eq!(renew(&old, "third", "second"), first);
+    assert_eq!(renew(&new, "fourth", old.join("third").to_str().unwrap()), first);
 
     let mut mistyped = std::process::Command::new(env!("CARGO_BIN_EXE_leasehold"));
     mistyped.args(["certs", "--role", "client", "--name", "fifth", "--renews", "miler", "--dir"]).arg(&old);
