@@ -4,7 +4,12 @@
 //!
 //! Timestamps keep pace with the leader's wall clock until an election, an outage or a step of that clock comes between
 //! them. So the leader logs a reading of both only when the last one no longer predicts the oracle.
+//!
+//! Each reading begins a *stretch*, which lasts for the ticks up to the next. A time belongs to the stretch that has reached it, and
+//! to no other: a clock that is an hour behind for two seconds speaks only for those two. When the oracle skips ticks, the leader
+//! logs two readings of one time, so that the skip passes for no stretch.
 
+use super::oracle::RESERVE_MICROS;
 use leasehold_proto::Timestamp;
 use serde::{Deserialize, Serialize};
 use std::collections::VecDeque;
@@ -13,6 +18,8 @@ use std::collections::VecDeque;
 pub type WallClock = fn(u64) -> u64;
 
 const TOLERANCE_MICROS: u64 = 1_000;
+/// As promised for a time of day.
+const PRECISION_MICROS: u64 = 100_000;
 const MAX_READINGS: usize = 16_384;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -27,13 +34,49 @@ impl Reading {
     }
 }
 
+/// Why a time has no timestamp.
+#[derive(Debug, PartialEq)]
+pub enum Unplaced {
+    /// It is before every reading.
+    Early,
+    /// The clock has shown it twice.
+    Twice(Timestamp, Timestamp),
+    /// The clock has jumped over it, and has also gone back. So that need not have been an outage.
+    Skipped,
+}
+
+/// The times from a reading's until `end`, whose ticks are at most `last`.
+struct Stretch {
+    first: Reading,
+    end: u64,
+    last: u64,
+}
+
+impl Stretch {
+    fn between(first: Reading, next: Reading) -> Stretch {
+        let end = first.wall.saturating_add(next.at.tick().saturating_sub(first.at.tick()));
+        // A new leader's oracle has skipped what its predecessor had reserved.
+        let meets_next = first.wall == next.wall
+            || (next.wall.saturating_sub(PRECISION_MICROS)..=next.wall.saturating_add(RESERVE_MICROS)).contains(&end);
+        Stretch { first, end: if meets_next { next.wall } else { end }, last: next.at.tick() }
+    }
+}
+
 /// Oldest first.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Calendar(VecDeque<Reading>);
 
 impl Calendar {
-    pub fn predicts(&self, new: Reading) -> bool {
-        self.0.back().is_some_and(|last| last.tick_at(new.wall).abs_diff(new.at.tick()) <= TOLERANCE_MICROS)
+    /// The readings to log, after this look at both clocks. If the wall clock `is_steady` since the last look, it is the
+    /// oracle that has moved.
+    pub fn news(&self, look: Reading, is_steady: bool) -> Vec<Reading> {
+        match self.0.back().map(|last| (last.wall, last.tick_at(look.wall))) {
+            Some((_, due)) if due.abs_diff(look.at.tick()) <= TOLERANCE_MICROS => Vec::new(),
+            Some((since, due)) if is_steady && since < look.wall && due < look.at.tick() => {
+                vec![Reading { at: Timestamp::from_tick(due), ..look }, look]
+            }
+            _ => vec![look],
+        }
     }
 
     /// No history is left below `floor`.
@@ -44,11 +87,33 @@ impl Calendar {
         }
     }
 
-    /// `None` before the first reading. A time that a clock has shown twice means its last passing.
-    pub fn place(&self, wall: u64, latest: Timestamp) -> Option<Timestamp> {
-        let index = self.0.iter().rposition(|reading| reading.wall <= wall)?;
-        let (before, next) = (self.0[index], self.0.get(index + 1).map_or(latest, |next| next.at.min(latest)));
-        Some(Timestamp::from_tick(before.tick_at(wall).min(next.tick())))
+    pub fn place(&self, wall: u64, latest: Timestamp) -> Result<Timestamp, Unplaced> {
+        let ended = self.0.iter().zip(self.0.iter().skip(1)).map(|(&first, &next)| Stretch::between(first, next));
+        let open = self.0.back().map(|&first| Stretch { first, end: u64::MAX, last: latest.tick() });
+        let all = Vec::from_iter(ended.chain(open));
+        let at = |it: &Stretch| Timestamp::from_tick(it.first.tick_at(wall).min(it.last).min(latest.tick()));
+        let passings = Vec::from_iter(all.iter().filter(|it| (it.first.wall..it.end).contains(&wall)).map(at));
+        if let (Some(&first), Some(&last)) = (passings.first(), passings.last()) {
+            let agree = first.tick().abs_diff(last.tick()) <= PRECISION_MICROS;
+            return if agree { Ok(last) } else { Err(Unplaced::Twice(first, last)) };
+        }
+        let index = all.iter().rposition(|it| it.first.wall <= wall).ok_or(Unplaced::Early)?;
+        let (before, (earlier, later)) = (&all[index], all.split_at(index + 1));
+        let is_outage = earlier.iter().all(|it| it.end.saturating_sub(before.end) <= PRECISION_MICROS)
+            && later.iter().all(|it| later[0].first.wall.saturating_sub(it.first.wall) <= PRECISION_MICROS);
+        if is_outage { Ok(at(before)) } else { Err(Unplaced::Skipped) }
+    }
+}
+
+/// Tells a step of the leader's wall clock from a move of its oracle.
+#[derive(Default)]
+pub struct Offset(Option<u64>);
+
+impl Offset {
+    /// Whether the wall clock has kept pace with the monotonic one since the last call.
+    pub fn is_steady(&mut self, wall: u64, micros: u64) -> bool {
+        let new = wall.wrapping_sub(micros);
+        self.0.replace(new).is_some_and(|old| (new.wrapping_sub(old) as i64).unsigned_abs() <= PRECISION_MICROS)
     }
 }
 
@@ -58,35 +123,64 @@ mod tests {
 
     const SECOND: u64 = 1_000_000;
 
-    /// From a look at both clocks each second, in seconds.
-    fn calendar(looks: impl IntoIterator<Item = (u64, u64)>) -> Calendar {
-        let mut calendar = Calendar::default();
-        for (wall, oracle) in looks {
-            let reading = Reading { wall: wall * SECOND, at: Timestamp::from_tick(oracle * SECOND) };
-            if !calendar.predicts(reading) {
-                calendar.add(reading, Timestamp::NONE);
-            }
-        }
-        calendar
+    /// So many seconds of a look at both clocks each second, from these readings on.
+    fn run(wall: u64, oracle: u64, seconds: u64) -> impl Iterator<Item = (u64, u64)> {
+        (0..seconds).map(move |second| (wall + second, oracle + second))
     }
 
-    fn place(calendar: &Calendar, wall: u64) -> Option<u64> {
+    /// Of one leader. Its monotonic clock goes on by a second between two looks.
+    fn lead(calendar: &mut Calendar, looks: impl Iterator<Item = (u64, u64)>) {
+        let mut offset = Offset::default();
+        for (own, (wall, oracle)) in (0..).zip(looks) {
+            let look = Reading { wall: wall * SECOND, at: Timestamp::from_tick(oracle * SECOND) };
+            let news = calendar.news(look, offset.is_steady(look.wall, own * SECOND));
+            news.into_iter().for_each(|reading| calendar.add(reading, Timestamp::NONE));
+        }
+    }
+
+    /// With one leader for all the runs, and with one for each.
+    fn calendars(runs: &[(u64, u64, u64)]) -> [Calendar; 2] {
+        let [mut one, mut many] = Default::default();
+        let looks = runs.iter().map(|&(wall, oracle, seconds)| run(wall, oracle, seconds));
+        lead(&mut one, looks.clone().flatten());
+        looks.for_each(|looks| lead(&mut many, looks));
+        [one, many]
+    }
+
+    fn place(calendar: &Calendar, wall: u64) -> Result<u64, Unplaced> {
         calendar.place(wall * SECOND, Timestamp::from_tick(9_000 * SECOND)).map(|at| at.tick() / SECOND)
     }
 
-    #[test]
-    fn outages_and_skips_shift_no_other_time() {
-        let run = |wall: u64, oracle: u64| (0..=100).map(move |second| (wall + second, oracle + second));
-        let calendar = calendar(run(1_000, 1).chain(run(2_000, 102)).chain(run(2_101, 5_000)));
-        assert_eq!(calendar.0.len(), 3);
-        assert_eq!(place(&calendar, 999), None);
-        let placed = [1_050, 1_500, 2_050, 2_151, 1 << 40].map(|wall| place(&calendar, wall).unwrap());
-        assert_eq!(placed, [51, 102, 152, 5_050, 9_000]);
+    fn twice(first: u64, last: u64) -> Result<u64, Unplaced> {
+        Err(Unplaced::Twice(Timestamp::from_tick(first * SECOND), Timestamp::from_tick(last * SECOND)))
     }
 
     #[test]
-    fn a_time_that_came_twice_is_the_later_one() {
-        let calendar = calendar([(1_000, 1), (1_060, 101)]);
-        assert_eq!([1_050, 1_070].map(|wall| place(&calendar, wall)), [Some(51), Some(111)]);
+    fn outages_skips_and_elections_shift_no_other_time() {
+        let mut calendar = Calendar::default();
+        lead(&mut calendar, run(1_000, 1, 101));
+        lead(&mut calendar, run(2_000, 102, 101).chain(run(2_101, 5_000, 100)));
+        lead(&mut calendar, run(2_201, 5_101, 100));
+        assert_eq!(calendar.0.len(), 5);
+        assert_eq!(place(&calendar, 999), Err(Unplaced::Early));
+        let placed = [1_050, 1_500, 2_050, 2_151, 2_201, 1 << 40].map(|wall| place(&calendar, wall).unwrap());
+        assert_eq!(placed, [51, 102, 152, 5_050, 5_101, 9_000]);
+    }
+
+    #[test]
+    fn a_time_that_came_twice_is_refused() {
+        for calendar in calendars(&[(1_000, 1, 100), (1_060, 101, 100)]) {
+            assert_eq!([1_050, 1_070, 1_100].map(|wall| place(&calendar, wall)), [Ok(51), twice(71, 111), Ok(141)]);
+        }
+    }
+
+    #[test]
+    fn a_clock_that_is_wrong_for_a_while_moves_no_other_time() {
+        for wrong in [1_500, 8_700] {
+            for calendar in calendars(&[(5_000, 1, 100), (wrong, 101, 20), (5_120, 121, 100)]) {
+                let placed = [5_000, 5_099, 5_110, 5_150].map(|wall| place(&calendar, wall));
+                assert_eq!(placed, [Ok(1), Ok(100), Err(Unplaced::Skipped), Ok(151)], "{wrong}");
+            }
+        }
     }
 }

@@ -144,6 +144,7 @@ struct Leader {
     leapt_to: Timestamp,
     timeline: Timeline,
     calendar: Calendar,
+    wall_offset: calendar::Offset,
     dated: past::Dated,
     wall_clock: Option<WallClock>,
     safe_point: SafePoint,
@@ -398,6 +399,7 @@ impl Machine for Meta {
             recovered: self.applied.recovered,
             safe_point,
             calendar: self.applied.calendar.clone(),
+            wall_offset: Default::default(),
             dated: Default::default(),
             wall_clock: self.wall_clock,
             timeline,
@@ -590,6 +592,8 @@ impl Machine for Meta {
         leader.effects.extend(leader.safe_point.named.take_updates().into_iter().map(Effect::Named));
         // The oracle's bound makes an entry every half second.
         if !leader.effects.is_empty() && leader.unsafe_recovery.is_none() {
+            // A skip must be logged with its readings.
+            leader.read_wall_clock(cx);
             leader.timeline.advance(cx.micros / 1000, leader.oracle.reading(cx.micros));
             leader.effects.extend(leader.timeline.mark().map(Effect::Mark));
         }

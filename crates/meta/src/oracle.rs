@@ -10,7 +10,7 @@ use leasehold_proto::Timestamp;
 
 /// How far ahead a new bound is, and so the most that an election adds to the timestamps. It is raised when half is
 /// left, so that no timestamp waits for the log.
-const RESERVE_MICROS: u64 = 1_000_000;
+pub const RESERVE_MICROS: u64 = 1_000_000;
 
 /// A timestamp that shards' elections have pushed this far ahead of the clock no longer tells the time.
 const STEADY_MICROS: u64 = 1_000_000;

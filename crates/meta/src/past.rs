@@ -2,7 +2,7 @@
 //!
 //! Invariant: it gives a timestamp for a time of day only if no shard has it in an [`Undated`] stretch, or with the advice to ask them.
 
-use super::calendar::Reading;
+use super::calendar::{Reading, Unplaced};
 use super::{Effect, Leader};
 use leasehold_machine::contract::Context;
 use leasehold_proto::*;
@@ -17,12 +17,15 @@ const SKEW_MICROS: u64 = 500_000;
 
 impl Leader {
     pub(super) fn read_wall_clock(&mut self, cx: &Context) -> Option<u64> {
-        let reading = Reading { wall: self.wall_clock?(cx.micros), at: self.oracle.reading(cx.micros) };
-        if self.unsafe_recovery.is_none() && !self.calendar.predicts(reading) {
-            self.calendar.add(reading, self.consumers.floor());
-            self.effects.push(Effect::Calendar(reading, self.consumers.floor()));
+        let look = Reading { wall: self.wall_clock?(cx.micros), at: self.oracle.reading(cx.micros) };
+        let is_steady = self.wall_offset.is_steady(look.wall, cx.micros);
+        if self.unsafe_recovery.is_none() {
+            for reading in self.calendar.news(look, is_steady) {
+                self.calendar.add(reading, self.consumers.floor());
+                self.effects.push(Effect::Calendar(reading, self.consumers.floor()));
+            }
         }
-        Some(reading.wall)
+        Some(look.wall)
     }
 
     /// The timeline's latest timestamp is a new one.
@@ -59,10 +62,18 @@ impl Leader {
     fn find_time(&self, wall: u64) -> Response {
         let is_dated = |at, shard| self.dated.get(&(shard as GroupId)).is_some_and(|dated| dated.contains(&at));
         match self.calendar.place(wall, self.timeline.latest()).map(|at| self.unless_unreadable(at)) {
-            Some(Response::Readable(at)) if !(0..self.map.shards.len()).all(|it| is_dated(at, it)) => {
+            Ok(Response::Readable(at)) if !(0..self.map.shards.len()).all(|it| is_dated(at, it)) => {
                 Response::MayBeUndated(format::New(at))
             }
-            found => found.unwrap_or(Response::TooOld),
+            Ok(found) => found,
+            Err(Unplaced::Early) => Response::TooOld,
+            Err(Unplaced::Twice(first, last)) => Response::Invalid(format!(
+                "the cluster's clock went back, and has shown that time twice. Give the timestamp {first} for the first time, or \
+                 {last} for the last"
+            )),
+            Err(Unplaced::Skipped) => Response::Invalid(
+                "the cluster's clock was wrong, and has not shown that time: give another, or a timestamp".into(),
+            ),
         }
     }
 
