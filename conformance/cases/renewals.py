@@ -42,6 +42,26 @@ def a_renewed_certificate_is_taken_up_in_time_for_the_old_ones_revocation(w: Wor
     assert app.get("after") == "ann"
 
 
+@case(slow=True)
+def a_watch_goes_on_once_its_revoked_certificate_is_replaced(w: World) -> None:
+    w.needs("renewal")
+    cluster = Secured(w, ours := certs(w.folder / "ours", *HOSTS))
+    gateway = cluster.gateway_with(ours / "gateway")
+    folder = Path(shutil.copytree(ours / "client", w.folder / "app"))
+    watch = w.client(gateway, tls=str(folder), timeout_ms=2000).watch(name="outbox")
+    certs(ours, "--role", "client", "--name", "next", "--renews", "client")
+    shutil.copy(certs(ours, "--revoke", "client") / "revoked.pem", ours / "gateway")
+    gateway.process.send_signal(signal.SIGHUP)
+    for _ in range(2):
+        with fails("unavailable"):
+            watch.next()
+
+    for file in "cert.pem", "key.pem":
+        shutil.copy(ours / "next" / file, folder)
+    w.client(gateway, tls=f"{ours}/next").put("order", "ann")
+    eventually(lambda: tries(lambda: watch.values(1), "unavailable") == ["ann"], 60)
+
+
 @case()
 def a_new_authority_is_taken_up(w: World) -> None:
     w.needs("renewal")

@@ -144,8 +144,10 @@ def a_consumer_whose_acknowledgements_are_refused_is_told(w: World) -> None:
         w.operator("drop-consumer", w.key)
         rival.watch(prefix="other/", name=w.key).close()
         w.driver.process.send_signal(signal.SIGCONT)
-        with fails("invalid", saying="another range"):
-            later(watch.next).result(20)
+        # Asking again must not look like a clean end.
+        for _ in range(2):
+            with fails("invalid", saying="another range"):
+                later(watch.next).result(20)
 
 
 @case(slow=True)

@@ -67,6 +67,8 @@ type Watch struct {
 	reached, given string
 	// How many gateways in a row have refused it for good, with no progress between.
 	refusals int
+	// What has closed it, so that asking again looks like no clean end.
+	failure error
 
 	mu           sync.Mutex
 	subscription *pb.Subscription
@@ -101,13 +103,17 @@ func (c *Client) Watch(ctx context.Context, keys Range, options WatchOptions) (*
 	return w, nil
 }
 
-// Next waits for a commit. After a transient error, or the context's, the watch can be used again and misses nothing.
+// Next waits for a commit. After ErrUnavailable, a transient error or the context's, the watch can be used again and
+// misses nothing. Any other closes it, and is returned from then on.
 func (w *Watch) Next(ctx context.Context) (Commit, error) {
 	select {
 	case w.turn <- struct{}{}:
 		defer func() { <-w.turn }()
 	case <-ctx.Done():
 		return Commit{}, ctx.Err()
+	}
+	if w.failure != nil {
+		return Commit{}, w.failure
 	}
 	for {
 		commit, err := w.pop(ctx)
@@ -121,7 +127,8 @@ func (w *Watch) Next(ctx context.Context) (Commit, error) {
 		case err == nil:
 		case w.open.Err() != nil:
 			return Commit{}, ErrWatchClosed
-		case ctx.Err() == nil && !IsTransient(err):
+		case ctx.Err() == nil && !IsTransient(err) && !errors.Is(err, ErrUnavailable):
+			w.failure = err
 			w.Close()
 			fallthrough
 		default:

@@ -49,7 +49,7 @@ export interface WatchOptions extends Range {
   signal?: AbortSignal;
 }
 
-/** Iterates over commits, whole and in timestamp order. After a transient error it can be used again, and misses nothing. */
+/** Iterates over commits, whole and in timestamp order. After `Unavailable` or a transient error it can be used again, and misses nothing. */
 export class Watch implements AsyncIterableIterator<Commit> {
   readonly #gateways: Gateways;
   readonly #feed: Feed;
@@ -65,6 +65,8 @@ export class Watch implements AsyncIterableIterator<Commit> {
   /** The last `handled` that the cluster has heard of. */
   #reported = "";
   #refusal: Error | undefined;
+  /** What has closed it, so that asking again looks like no clean end. */
+  #failure: { error: unknown } | undefined;
   #turn: Promise<unknown> = Promise.resolve();
   /** How many reads are under way, or wait for their turn. */
   #readers = 0;
@@ -168,6 +170,7 @@ export class Watch implements AsyncIterableIterator<Commit> {
   }
 
   async #next(): Promise<IteratorResult<Commit, undefined>> {
+    if (this.#failure) throw this.#failure.error;
     try {
       for (;;) {
         this.#stop.signal.throwIfAborted();
@@ -183,7 +186,9 @@ export class Watch implements AsyncIterableIterator<Commit> {
       }
     } catch (error) {
       if (!this.#closing) {
-        if (!(error instanceof LeaseholdError && error.transient)) await this.close();
+        if (error instanceof Unavailable || (error instanceof LeaseholdError && error.transient)) throw error;
+        this.#failure = { error };
+        await this.close();
         throw error;
       }
       await this.#closing;

@@ -39,7 +39,7 @@ public final class Watch implements AutoCloseable {
     private final AtomicBoolean isClosed = new AtomicBoolean();
     private final CompletableFuture<Void> hasClosed = new CompletableFuture<>();
 
-    /** Its holder may read, and has the next four fields. */
+    /** Its holder may read, and has the next five fields. */
     private final ReentrantLock turn = new ReentrantLock();
 
     private final Feed feed;
@@ -47,6 +47,8 @@ public final class Watch implements AutoCloseable {
     private int returned;
     /** The cursor of the last commit that has been returned, until the application asks for more. */
     private String given = "";
+    /** What has closed it, so that asking again looks like no clean end. */
+    private LeaseholdException failure;
 
     private volatile String cursor = "";
     /** The last handled that the cluster has heard of. */
@@ -77,8 +79,9 @@ public final class Watch implements AutoCloseable {
     }
 
     /**
-     * Waits for a commit. Gives {@code null} once the watch or its client has been closed. After an interrupt or a transient
-     * failure, the watch can be used again and misses nothing.
+     * Waits for a commit. Gives {@code null} once the watch or its client has been closed. After an interrupt,
+     * {@link Unavailable} or a transient failure, the watch can be used again and misses nothing. Any other closes it, and is
+     * thrown from then on.
      */
     public Commit next() {
         try {
@@ -88,6 +91,7 @@ public final class Watch implements AutoCloseable {
             throw new Cancelled();
         }
         try {
+            if (failure != null) throw failure;
             if (isClosed.get()) return null;
             String handled = given;
             given = "";
@@ -104,8 +108,11 @@ public final class Watch implements AutoCloseable {
             cursor = given;
             return commit;
         } catch (LeaseholdException e) {
-            if (isClosed.get()) return null;
-            if (!e.isTransient() && !(e instanceof Cancelled)) close();
+            if (failure == null && isClosed.get()) return null;
+            if (!e.isTransient() && !(e instanceof Unavailable || e instanceof Cancelled)) {
+                failure = e;
+                close();
+            }
             throw e;
         } finally {
             turn.unlock();
