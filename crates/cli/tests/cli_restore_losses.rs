@@ -136,6 +136,27 @@ fn a_restore_that_has_ended_does_not_begin_again_over_later_sales() {
     assert_eq!(target.ok(&["scan"]).matches("sold").count(), 20);
 }
 
+/// The shard is closed by hand, as such a recovery would leave it.
+#[test]
+fn the_advice_for_a_shard_that_is_closed_after_its_restore_has_ended_works() {
+    use leasehold::proto::{Replay, Request, format};
+    let (source, target) = (with_tickets(Site::start(1, 1), |_| ()), Site::start(1, 1));
+    let night = &local(&source, "night");
+    target.ok(&["restore", night]);
+    target.ok(&["delete", "ticket/7"]);
+    let (runtime, db) = connect(&target);
+    let close = Replay { owner: runtime.block_on(db.timestamp()).unwrap(), ended_at: None, writes_once: true };
+    runtime.block_on(db.call_portions(db.portions(), Request::Replay(format::New(close)))).unwrap();
+
+    let (status, refusal) = (target.report(&["status"])["problems"].to_string(), target.refused(&["restore", night]));
+    let commands = |advice: &str| Vec::from_iter(advice.split('`').skip(1).step_by(2).map(str::to_owned));
+    assert!(!status.contains("Run it again") && commands(&status) == commands(&refusal), "{status} {refusal}");
+    for command in commands(&refusal) {
+        target.ok(&Vec::from_iter(command.split(' ').skip(1).map(|word| if word == "BACKUP" { night } else { word })));
+    }
+    assert_eq!(target.ok(&["scan"]), source.ok(&["scan"]));
+}
+
 #[test]
 fn a_restore_fails_if_a_shard_is_given_up_while_it_runs() {
     let source = Site::start(1, 1);

@@ -10,11 +10,21 @@ use leasehold_proto::{Get, GroupId, META, RESTORE_SNAPSHOT, Request, Response, T
 pub fn problem(survey: &mut Survey) -> Option<Problem> {
     of_record(survey).or_else(|| of_marker(survey)).or_else(|| {
         let shard = closed_shard(survey)?;
+        let has_ended = survey.leader(META).is_some() && !names(survey).any(|name| name == RESTORE_SNAPSHOT);
+        let again = format!("Run it again. If it cannot be finished, run `leasehold reopen --shard {shard}`.");
         Some(Problem {
             what: format!("A restore has not finished shard {shard}, which refuses reads and locks."),
-            advice: format!("Run it again. If it cannot be finished, run `leasehold reopen --shard {shard}`."),
+            advice: if has_ended { left_closed(shard) } else { again },
         })
     })
+}
+
+/// For a shard that an unsafe recovery has taken back to before its restore ended.
+pub fn left_closed(shard: GroupId) -> String {
+    format!(
+        "That restore cannot go on, so restore into a new cluster. Or keep applications away, and run `leasehold reopen \
+         --shard {shard} --yes` and then `leasehold restore BACKUP --shard {shard} --overwrite`."
+    )
 }
 
 fn unfinished(survey: &Survey, until: Timestamp) -> Problem {

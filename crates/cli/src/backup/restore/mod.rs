@@ -276,10 +276,9 @@ impl Args {
                 let advice = || format!("{}. Finish that, or use a new cluster", empty::unfinished(moment));
                 source.go_on_with(moment).with_context(advice)?;
             }
-            (_, Some(Portion { shard, .. }), _) => bail!(
-                "shard {shard} has only some rows of a restore that cannot go on. Restore into a new cluster, or first run \
-                 `leasehold reopen --shard {shard}`"
-            ),
+            (_, Some(&Portion { shard, .. }), _) => {
+                bail!("shard {shard} has only some rows of a restore. {}", crate::inspect::restore::left_closed(shard))
+            }
             (.., Some(refill)) => return refill.has_ended(live).await,
             _ if self.overwrite || self.prefix.is_some() => {}
             (Target::Serving(None), ..) => bail!(empty::HAS_ROWS),
