@@ -11,3 +11,9 @@
 **Why the tests missed it.** Their holds lasted for ten minutes.
 
 **Tests.** `holds.a_late_answer_vouches_for_no_hold_that_has_run_out`, and Rust's `an_extension_does_not_count_the_time_that_its_answer_took`.
+
+## What is open
+
+The coordinator starts a late ttl again only once it has lost a second. So in Rust a ttl of 0.3 s can run out in an answer that takes 0.8 s. Clients of a gateway have no such floor.
+
+The fix is to lower it to the ttl, in `Detaching::finish`. That has not been tried: the seeds and `chaos` detach for 1 to 200 ms, so their judges would have to accept that such a detach fails with no fault.

@@ -193,6 +193,21 @@ fn starved_nodes_hand_a_row_on_within_two_seconds_of_the_lease() {
     assert!(told.contains("bob: holds"), "the handoff is late");
 }
 
+/// An open bug: journal/bugs/late-answer-gives-dead-handle.md.
+#[test]
+#[should_panic(expected = "the handle is dead")]
+fn a_detach_whose_ttl_is_under_a_second_gives_no_handle_that_has_run_out() {
+    let is_detached = |late| {
+        let script = format!(
+            "ann: lock seat/A1\nhold ann's detach to seat &\nann: detach 300ms\ndeliver &\nhold replies to ann\n\
+            advance {late}\ndeliver first\n---\n"
+        );
+        leasehold_sim::story::tell(&script, false).script.contains("ann: detached")
+    };
+    assert!(is_detached("100ms") && !is_detached("3s"));
+    assert!(!is_detached("800ms"), "the handle is dead");
+}
+
 #[test]
 fn a_long_lease_allows_slow_round_trips() {
     let holds = |round_trip| {
