@@ -171,3 +171,18 @@ def a_gateway_that_would_drop_the_rows_does_not_detach(w: World, resumed: bool) 
         txn.detach(654_321, {w.key: "held"})
     assert w.db.transaction().lock([w.key]) == [None]
     eventually(lambda: tries(lambda: w.db.resume(handle), "already_resumed"))
+
+
+@case()
+def rows_are_in_order_with_commits_through_another_gateway(w: World) -> None:
+    other, watch = w.client(w.gateway()), w.db.watch(prefix=w.key)
+    for number in range(30):
+        keys = [f"{w.key}{name}/{number}" for name in ("customer", "seat", "order")]
+        before, basket, after = w.db.transaction(), other.transaction(), w.db.transaction()
+        for txn, key in zip((before, basket, after), keys, strict=True):
+            txn.lock([key])
+            txn.put(key, "1")
+        before.commit()
+        basket.detach(LONG_MS, {keys[1]: "held"})
+        after.commit()
+        assert [watch.next()["writes"][0][0] for _ in keys] == keys

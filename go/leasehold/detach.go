@@ -31,6 +31,7 @@ func (t *Txn) Detach(ctx context.Context, ttl time.Duration, publish ...Row) (ha
 		if len(rows) > 0 {
 			// A gateway that would drop the rows fails at this.
 			t.writes = append(t.writes, &pb.Write{Scan: &pb.ScanMark{Id: math.MaxUint32}})
+			request.After = lastCommit.Load()
 		}
 		if len(rows) > 0 && t.resumed == nil {
 			handle, err = t.publish(ctx, request)
@@ -71,6 +72,7 @@ func (t *Txn) publish(ctx context.Context, request *pb.Request) (string, error) 
 	t.state = mayBeFound
 	answer, err := t.exchange(ctx, request)
 	if handle := answer.GetHandle(); handle != "" {
+		noteCommit(answer.PublishedBy)
 		if err = t.confirm(ctx, handle, request.GetDetach().TtlMs, began); errors.Is(err, ErrRolledBack) {
 			t.close(rolledBack, err)
 			return "", err

@@ -116,8 +116,9 @@ type Request struct {
 	//	*Request_Keep
 	//	*Request_NextPage
 	Call isRequest_Call `protobuf_oneof:"call"`
-	// With `commit`: the highest commit timestamp that the application has been told, by any gateway. This commit lands
-	// above it. If that came from another gateway, the oracle must be reachable within 2 s, or it goes ahead in no promised order.
+	// With `commit`, or a `detach` that publishes: the highest commit timestamp that the application has been told, by any
+	// gateway. This commit lands above it.
+	// If that came from another gateway, the oracle must be reachable within 2 s, or it goes ahead in no promised order.
 	After uint64 `protobuf:"varint,16,opt,name=after,proto3" json:"after,omitempty"`
 	// Instead of all the above: breaks the stream and frees its locks at once, also during a call. First tell whoever relies on
 	// the lease. Then close your side, and give the stream a moment to end: gRPC drops what a cancelled one has not yet sent.
@@ -2390,7 +2391,9 @@ type Response struct {
 	// In the last message of the answer to a call that stood in line, also if that is an error.
 	Waited *Waited `protobuf:"bytes,13,opt,name=waited,proto3" json:"waited,omitempty"`
 	// With the `start_ts` that answers a `Snapshot`: the cluster that issued it.
-	Cluster       string `protobuf:"bytes,20,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Cluster string `protobuf:"bytes,20,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	// With the `handle` of a first detach that publishes: its rows were committed at this timestamp or below. It counts for `after`.
+	PublishedBy   uint64 `protobuf:"varint,21,opt,name=published_by,json=publishedBy,proto3" json:"published_by,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2546,6 +2549,13 @@ func (x *Response) GetCluster() string {
 		return x.Cluster
 	}
 	return ""
+}
+
+func (x *Response) GetPublishedBy() uint64 {
+	if x != nil {
+		return x.PublishedBy
+	}
+	return 0
 }
 
 type isResponse_Kind interface {
@@ -4701,7 +4711,7 @@ const file_leasehold_v1_gateway_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12-\n" +
 	"\x06absent\x18\x02 \x01(\v2\x13.leasehold.v1.EmptyH\x00R\x06absent\x12\x18\n" +
 	"\x06equals\x18\x03 \x01(\fH\x00R\x06equalsB\b\n" +
-	"\x06expect\"\xb3\x04\n" +
+	"\x06expect\"\xda\x04\n" +
 	"\bResponse\x12(\n" +
 	"\x04ping\x18\x01 \x01(\v2\x12.leasehold.v1.PingH\x00R\x04ping\x12(\n" +
 	"\x04rows\x18\x02 \x01(\v2\x12.leasehold.v1.RowsH\x00R\x04rows\x12\x1f\n" +
@@ -4717,7 +4727,8 @@ const file_leasehold_v1_gateway_proto_rawDesc = "" +
 	"\x05lease\x18\v \x01(\v2\x13.leasehold.v1.LeaseR\x05lease\x12\x16\n" +
 	"\x06stream\x18\f \x01(\rR\x06stream\x12,\n" +
 	"\x06waited\x18\r \x01(\v2\x14.leasehold.v1.WaitedR\x06waited\x12\x18\n" +
-	"\acluster\x18\x14 \x01(\tR\aclusterB\x06\n" +
+	"\acluster\x18\x14 \x01(\tR\acluster\x12%\n" +
+	"\fpublished_by\x18\x15 \x01(\x04B\x020\x01R\vpublishedByB\x06\n" +
 	"\x04kind\"X\n" +
 	"\x06Waited\x12\x0e\n" +
 	"\x02ms\x18\x01 \x01(\rR\x02ms\x12\x10\n" +

@@ -216,7 +216,8 @@ export class Transaction {
         const late = await this.#link.finish("detach").catch(() => undefined);
         return late?.handle === undefined ? undefined : late;
       };
-      let answer = await this.#exchange({ detach }).catch(async (error: unknown) => {
+      const after = detach.publish.length > 0 ? lastCommit() : 0n;
+      let answer = await this.#exchange({ detach, after }).catch(async (error: unknown) => {
         const late = await recover();
         if (!late) throw error;
         return late;
@@ -338,7 +339,8 @@ export class Transaction {
     const began = now();
     let answer: Answer | undefined;
     try {
-      answer = await this.#exchange({ detach });
+      answer = await this.#exchange({ detach, after: lastCommit() });
+      if (answer.publishedBy) noteCommit(answer.publishedBy);
       if (answer.handle !== undefined) await this.#confirm(answer.handle, detach.ttlMs, began);
     } catch (error) {
       if (answer && error instanceof RolledBack) {

@@ -46,6 +46,12 @@ impl Client {
         ask!(self.session()?, Op::Restart(handle), Extended).map(drop)
     }
 
+    /// No commit that this process has been told of is higher, nor any row that it has published with a first detach.
+    #[doc(hidden)]
+    pub fn last_commit(&self) -> leasehold_proto::Timestamp {
+        crate::pool::last_commit(self.map().cluster).timestamp()
+    }
+
     /// What a new transaction could [take](crate::Transaction::take) from a counter now: its value, less all that is reserved
     /// or being subtracted. It counts every commit that has been acknowledged, and is no part of any snapshot.
     pub async fn available(&self, key: impl AsRef<[u8]>) -> Result<u64> {

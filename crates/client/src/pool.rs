@@ -40,7 +40,7 @@ pub(crate) struct Pool {
 }
 
 /// One for all of a process's clients of a cluster, such as a gateway's workers. It outlives them, for those that connect later.
-fn last_commit(cluster: u64) -> Arc<LastCommit> {
+pub(crate) fn last_commit(cluster: u64) -> Arc<LastCommit> {
     static CLUSTERS: Mutex<BTreeMap<u64, Arc<LastCommit>>> = Mutex::new(BTreeMap::new());
     CLUSTERS.lock().entry(cluster).or_default().clone()
 }

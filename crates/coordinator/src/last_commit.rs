@@ -11,6 +11,10 @@ use std::sync::{Mutex, PoisonError};
 pub struct LastCommit(Mutex<(Timestamp, Issued)>);
 
 impl LastCommit {
+    pub fn timestamp(&self) -> Timestamp {
+        self.get().0
+    }
+
     pub(crate) fn get(&self) -> (Timestamp, Issued) {
         *self.0.lock().unwrap_or_else(PoisonError::into_inner)
     }

@@ -226,8 +226,16 @@ async fn run(
                 let may_wait = is_lock || matches!(call, Call::Take(_) | Call::Detach(_));
                 // No later message may say that it can never commit.
                 let may_be_found = !resumes && matches!(&call, Call::Detach(detach) if !detach.publish.is_empty());
-                let result = match link.during(calls::execute(db, &mut txn, call, outbox, &mut kept, &mut scans)).await
-                {
+                let executed = async {
+                    follow(service, after).await;
+                    let mut response = calls::execute(db, &mut txn, call, outbox, &mut kept, &mut scans).await?;
+                    if may_be_found {
+                        response.published_by = db.last_commit().0;
+                        service.last_commit.fetch_max(response.published_by, SeqCst);
+                    }
+                    Ok(response)
+                };
+                let result = match link.during(executed).await {
                     Ok(result) => result,
                     Err(_) if may_be_found => break unknown("the stream failed during the detach; look for the hold"),
                     Err(why) => break gone(why),
@@ -310,12 +318,17 @@ async fn open(
 }
 
 async fn commit(service: &Service, txn: &mut Transaction, after: u64) -> leasehold::Result<Response> {
-    if after > service.last_commit.load(SeqCst) {
-        catch_up(service.db.timestamp()).await;
-    }
+    follow(service, after).await;
     let timestamp = txn.commit_in_place().await?.0;
     service.last_commit.fetch_max(timestamp, SeqCst);
     Ok(Kind::Committed(api::Committed { timestamp }).into())
+}
+
+/// `after` is the application's last commit, through any gateway.
+async fn follow(service: &Service, after: u64) {
+    if after > service.last_commit.load(SeqCst) {
+        catch_up(service.db.timestamp()).await;
+    }
 }
 
 /// Puts the next commit above all that have been acknowledged. It lands above every timestamp that its coordinator has heard,

@@ -241,6 +241,7 @@ class Transaction:
         request = pb.Request(detach=pb.Detach(ttl_ms=milliseconds(ttl), publish=published_of(publish)))
         if request.detach.publish:
             self._mark(pb.ScanMark(id=_NO_SCAN))
+            request.after = _order.last_commit()
             if not self._link.resumed:
                 return await self._publish(request)
         if self._wrote:
@@ -408,6 +409,7 @@ class Transaction:
         try:
             began, answer = now(), (await self._exchange(request))[0]
             if answer.HasField("handle"):
+                _order.note_commit(answer.published_by)
                 await self._confirm(answer.handle, request.detach.ttl_ms, began)
         except BaseException as error:
             if self._link.is_decided and isinstance(error, errors.RolledBack):

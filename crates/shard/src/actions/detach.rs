@@ -113,6 +113,10 @@ fn by_handle<'s>(s: &Snapshot<'s>, hold: TxnId, secret: u128, prefixes: &[Key]) 
         return Err(Until::GraceEnds.into());
     }
     match verdict::status(s, hold)? {
+        // The detach that gave this handle may have been lost, and nobody can buy any of the hold's baskets.
+        TxnStatus::Decided(verdict) if s.state.unsafe_recoveries.may_have_ended(verdict) => {
+            TxnStatus::Decided(verdict).require_open()?
+        }
         // The verdict is that of another basket.
         TxnStatus::Decided(_) if s.rows.last_secret(hold)?.is_some_and(|last| last != secret) => {
             return Err(Response::Replaced.into());

@@ -70,6 +70,12 @@ impl UnsafeRecoveries {
     pub fn outdate(&self, start_ts: Timestamp) -> bool {
         start_ts != Timestamp::NONE && start_ts < self.since
     }
+
+    /// Whether it may be the rollback of a transaction whose last entries this shard has lost: by the fence, or before it.
+    pub fn may_have_ended(&self, verdict: Verdict) -> bool {
+        let Verdict::RolledBack { reason, floor } = verdict else { return false };
+        self.ended != 0 && (reason == AbortReason::Aborted || floor < self.since)
+    }
 }
 
 pub struct State {

@@ -164,7 +164,8 @@ final class Session {
             Moment began = Moment.now();
             Response answer;
             try {
-                answer = exchange(Request.newBuilder().setDetach(detach));
+                long after = detach.getPublishCount() > 0 ? LAST_COMMIT.get() : 0;
+                answer = exchange(Request.newBuilder().setDetach(detach).setAfter(after));
                 if (Link.refusalOf(answer).getKind().equals("unavailable")) answer = lateHandleOr(answer);
             } catch (LeaseholdException e) {
                 answer = lateHandleOr(null);
@@ -189,7 +190,8 @@ final class Session {
         Moment began = Moment.now();
         Response answer;
         try {
-            answer = exchange(Request.newBuilder().setDetach(detach));
+            answer = exchange(Request.newBuilder().setDetach(detach).setAfter(LAST_COMMIT.get()));
+            noteCommit(answer.getPublishedBy());
             if (answer.getError().getKind().equals("unknown")) check(answer);
             if (answer.hasHandle()) confirm(answer.getHandle(), detach.getTtlMs(), began);
         } catch (RolledBack e) {
