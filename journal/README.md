@@ -249,6 +249,7 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 - [handoff-on-nodes-that-are-behind](bugs/handoff-on-nodes-that-are-behind.md): A question that seems to be in line goes round a cut too late, and what a cure costs.
 - [deaf-replica-puts-elections-off](bugs/deaf-replica-puts-elections-off.md): Between regions, a replica that could only send kept the other two from electing a leader.
 - [work-hides-lost-heartbeats](bugs/work-hides-lost-heartbeats.md): A leader whose links lost only the larger heartbeats expired live leases.
+- [checks-made-strict-again](checks-made-strict-again.md): Each judge that was loosened for 0.5.0, and what its strict form found.
 - [seeds-under-stricter-judges](seeds-under-stricter-judges.md): What new seeds found once the judges excused less.
 - [cost-of-format-8](cost-of-format-8.md): The sale night before and after the fixes of format 8.
 - [stragglers-against-0.4.1](stragglers-against-0.4.1.md): A slow node and a lost zone refuse nobody, at a cost in processor time.

@@ -58,4 +58,4 @@ Four of the runs on one core had late handoffs, under the old rules too. I took 
 | 2 s after `max_hold` | The promise itself allows 2 s for the locks, and a lease is never under 2 s |
 | A rival's grant during a stall, if the holder is never told that it expired | It could. I left it, since the simulator judges every expiry |
 
-The simulator's judge of slow calls is too wide as well. While the node with a range's only sound copy is in trouble, `lacks_a_copy` excuses a slow call on any shard.
+The simulator's judge of slow calls was too wide as well, and [has been narrowed](checks-made-strict-again.md).

@@ -37,7 +37,7 @@ Two such failovers as a lease ends would not fit into P4's 2 s. No seed has had 
 
 **What I got wrong.** The holder in 40019254 had a slow clock, so I blamed that, and let the judge allow for it. Then 40043232 failed alike on a true clock. That allowance is gone again.
 
-`straggling` also fails some seeds with a late checkout or a needless change of leader, such as 45000001, 45000002 and 45000035 at 8f70c728. They are not traced.
+`straggling` also fails some seeds with a late checkout or a needless change of leader, such as 45000001, 45000002 and 45000035 at 8f70c728. [Their causes](../checks-made-strict-again.md#seeds-that-nobody-had-explained) were found later.
 
 ## The judge was wrong
 
@@ -53,7 +53,7 @@ Each passes with its judge corrected and the same events.
 | `sick` 1487 | Reads failed after 7.6 s of their 10 | Their only sound copy was behind a link of 4 kB/s, which the judge accepted as the cause of a wait but not of a timeout. The client's clock ran at 137% | Accepts it for both |
 | `regions` 1000451 | A new shard waited for an operator | Two of its folders were copies. The third replica was born after its folder had been copied, and so was an original. The manual [says](../../docs/promises.md#old-disks) that such a shard waits | Knows which groups a copy had |
 
-Three judges are still wrong, and fail such a seed again:
+Three more judges were wrong, and were [mended later](../checks-made-strict-again.md#four-judges-that-were-wrong):
 
 | Seed | What showed | What happened |
 |---|---|---|

@@ -24,5 +24,5 @@ A cold JVM on a busy machine needs longer, and so does a far gateway.
 | `watches.watches_that_open_together_share_their_calls_and_cost_no_lease` | The holder was in the busy process, which got no processor for a lease | The holder has its own process. No thread of the busy one may use a lease's worth of processor time | The bug was in the gateway and the nodes, which both still share. A client that blocks for a lease without using the processor would now pass |
 | `test_it_works[signal_handlers]` | All 400 calls had 60 s together. An error in a handler that ran in a finalizer stopped the timer | Each call has 60 s, and the timer is always set again | A hang still fails, with its stacks, and so does such an error, by its text |
 
-**No hang was found in Python.** The signal handlers' program ran 800 times, eight at once on two busy cores. Half of the runs collected garbage after every five objects, and changed threads every 10 µs.
+**No hang was found in Python.** The signal handlers' program ran over 2,200 times, eight at once on two busy cores. Half of the runs collected garbage after every five objects, and changed threads every 10 µs.
 All ended, the slowest after 16 s, which is a quarter of the old limit at a third of the load.

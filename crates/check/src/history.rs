@@ -310,9 +310,6 @@ pub enum StockStep {
         most: u64,
         net: u64,
         ttl_ms: u32,
-        /// Its client has not heard of an upgrade's `finalize`, so the hold may keep the most that it has had.
-        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-        unfinalized: bool,
     },
     Reserved {
         basket: u32,

@@ -825,11 +825,7 @@ fn available_counts_more_or_less_than_a_basket_has() {
     let held = || asked().reserved();
     let shrinking = || held().reserve(5, 2);
     let ended = |sale| held().stock(json!({"end": {"basket": 0, "sale": sale}})).stock(json!({"ended": {"basket": 0}}));
-    let step = json!({"reserve": {"basket": 0, "most": 8, "net": 5, "ttl_ms": 9_000, "unfinalized": true}});
-    let unfinalized = || Story::new().stock(json!({"fill": {"amount": 10}})).stock(step.clone()).reserved();
-    let cases: [(&dyn Fn() -> Story, _); 10] = [
-        (&unfinalized, 2..=5),
-        (&|| unfinalized().reserve(5, 2).reserved(), 8..=8),
+    let cases: [(&dyn Fn() -> Story, _); 8] = [
         (&asked, 2..=10),
         (&held, 5..=5),
         (&shrinking, 5..=8),

@@ -157,8 +157,7 @@ pub struct TxnRecord {
     pub blocked_takes: Vec<(Key, TxnId, Micros)>,
     pub refusals: Vec<Refusal>,
     pub errors: Vec<(Error, Micros)>,
-    /// When each call began and ended, if it had no lock to wait for.
-    pub prompt_calls: Vec<(Micros, Micros)>,
+    pub calls: Vec<Called>,
     pub writes: Writes,
     /// Some of those are packed rows.
     pub loads: bool,
@@ -166,6 +165,8 @@ pub struct TxnRecord {
     /// What it adds to the rows that it has not written, less what it takes.
     pub deltas: BTreeMap<Key, i64>,
     pub added_to: Vec<(Key, i64)>,
+    /// The counters that it has tried to take from. A take that it never heard of may have its reservation.
+    pub tried_takes: Vec<Key>,
     /// The counters that it was told it has taken from, and since when.
     pub reservations: Vec<(Key, Micros)>,
     /// When the application asked to commit or roll back, or dropped it.
@@ -203,6 +204,16 @@ pub struct Asked {
     pub given_up: Micros,
 }
 
+#[derive(Clone, Debug)]
+pub struct Called {
+    pub started: Micros,
+    pub ended: Micros,
+    /// For a lock.
+    pub may_wait: bool,
+    /// The rows that it needs. With `None` it may need any shard.
+    pub keys: Option<Vec<Key>>,
+}
+
 /// A key that an attempt has tried to lock before its work began.
 #[derive(Clone, Debug)]
 pub struct Prelock {
@@ -214,6 +225,8 @@ pub struct Prelock {
     pub is_intact: bool,
     /// When the work first asked for the key itself, or to commit or detach.
     pub wanted: Micros,
+    /// When the work first made a call that could have released it.
+    pub kept_until: Micros,
     /// When a call that would have taken any free key passed over it, while it was intact.
     pub passed_over: Option<Micros>,
 }

@@ -5,6 +5,10 @@ use crate::time::{Micros, NEVER};
 use leasehold_coordinator::{Answer, Error, Op, Strength};
 use leasehold_proto::{Expect, Key};
 
+fn is_read(op: &Op) -> bool {
+    matches!(op, Op::Get(_) | Op::Scan { .. } | Op::Page { .. } | Op::Token)
+}
+
 impl TxnRecord {
     pub(crate) fn begin_beside_prelocks(&mut self, op: &Op, now: Micros) {
         let wants = |key: &Key| match op {
@@ -15,6 +19,12 @@ impl TxnRecord {
             _ => matches!(op, Op::Commit { .. } | Op::Detach { .. }),
         };
         self.prelocks.iter_mut().filter(|it| wants(&it.key)).for_each(|it| it.wanted = it.wanted.min(now));
+        if let Op::Take { key, .. } = op {
+            self.tried_takes.push(key.clone());
+        }
+        if !is_read(op) {
+            self.prelocks.iter_mut().for_each(|it| it.kept_until = it.kept_until.min(now));
+        }
         if let &Op::Prelock { ref keys, strength, .. } = op {
             let prelock = |key| Prelock {
                 key,
@@ -23,6 +33,7 @@ impl TxnRecord {
                 granted: None,
                 is_intact: false,
                 wanted: NEVER,
+                kept_until: NEVER,
                 passed_over: None,
             };
             self.prelocks.extend(keys.iter().cloned().map(prelock));
@@ -53,8 +64,7 @@ impl TxnRecord {
                     prelock.granted = (is_asked && result.is_some_and(Result::is_ok)).then_some(now);
                     prelock.granted.is_some()
                 }
-                Op::Get(_) | Op::Scan { .. } | Op::Page { .. } | Op::Token => prelock.is_intact,
-                _ => false,
+                _ => prelock.is_intact && is_read(op),
             };
         }
         if let (Op::Take { key, .. }, Some(Err(error))) = (op, result) {

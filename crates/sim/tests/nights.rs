@@ -1,5 +1,6 @@
 //! Six nodes at 30,000 a second, beside a slow node and a lost zone. The `night` example prints the same scenes.
 
+use leasehold_proto::Overload;
 use leasehold_sim::night::{Figures, Mishap, Night, Sickness};
 use leasehold_sim::swarm::{Shape, run};
 
@@ -17,11 +18,16 @@ fn a_calm_night_changes_no_leader() {
     assert!(night.busy_percent[5].iter().all(|busy| (35..60).contains(busy)), "{night}");
 }
 
+/// Its last check is an open bug: journal/bugs/alerts-that-mislead.md. No link has a limit.
 #[test]
-fn three_nodes_at_three_times_the_rate_refuse_buyers() {
+#[should_panic(expected = "a link is blamed")]
+fn three_nodes_at_three_times_the_rate_refuse_buyers_for_their_queues() {
     let night = play(Night { nodes: 3, shards: 3, secs: 6, rate: 90_000, scale: 90, ..Night::calm() });
     assert!(night.refusals.len() > 100, "{night}");
-    assert!(2 * night.causes[&leasehold_proto::Overload::LastingQueue] > night.refusals.len() as u64, "{night}");
+    assert!(10 * night.causes[&Overload::LastingQueue] > 9 * night.refusals.len() as u64, "{night}");
+    let others = Vec::from_iter(night.causes.keys().copied().filter(|cause| !cause.name().ends_with("queue")));
+    assert!(others.iter().all(|&cause| cause == Overload::LeaderLink), "{night}");
+    assert!(others.is_empty(), "a link is blamed: {night}");
 }
 
 #[test]
@@ -90,4 +96,30 @@ fn drawn_nights_refuse_and_delay_nobody_and_change_no_leader_needlessly() {
 fn a_large_fleet_comes_back_from_a_restart_at_its_peak() {
     let night = play(Night { secs: 16, ..Night::large_fleet() }.with_restart());
     assert!(night.succeeded(14..16) > 1_400, "800 come in a second: {night}");
+}
+
+/// An open bug: journal/bugs/slow-node-stays-swamped.md. 640 come in a second.
+#[test]
+#[should_panic(expected = "it stays swamped")]
+fn a_node_that_was_slow_beside_a_lost_zone_recovers_in_three_seconds() {
+    let [usual, slowed] = [100, 10].map(|speed| {
+        let mut night = Night { rate: 58_000, secs: 11, ..Night::large_fleet() }.with_zone_lost(1_000..11_000);
+        night.mishaps.push((1_000..5_000, Mishap::Sick(4, Sickness::Speed(speed))));
+        night.play(0, false).succeeded(8..11)
+    });
+    assert!(usual > 1_700, "{usual}");
+    assert!(slowed > 1_700, "it stays swamped: {slowed}");
+}
+
+/// An open bug: journal/bugs/seeds-that-fail.md. Node 8 syncs slowly, and no other has room for a second shard.
+#[test]
+#[should_panic(expected = "needless changes")]
+fn a_shard_does_not_wander_between_a_slow_disk_and_full_nodes() {
+    for seed in 0..8 {
+        let mishaps = vec![(2_688..20_000, Mishap::Sick(8, Sickness::SlowSync(37_000)))];
+        let night =
+            Night { nodes: 8, zones: 4, shards: 8, rate: 59_476, scale: 107, secs: 20, mishaps, ..Night::calm() };
+        let night = night.play(seed, false);
+        assert!(night.changes.iter().all(|it| night.changes_of(it.group) <= 2), "needless changes: {night}");
+    }
 }

@@ -149,3 +149,19 @@ fn a_snapshot_stays_readable_although_its_name_is_dropped_as_it_opens() {
     assert!(is_readable("100ms"));
     assert!(is_readable("20ms"), "it is too old");
 }
+
+/// journal/checks-made-strict-again.md. Replacing a leader on a bad link may take about a second.
+#[test]
+#[should_panic(expected = "the failover is late")]
+fn a_congested_leader_is_replaced_on_time_between_distant_zones_that_may_all_lead() {
+    let is_on_time = |zones| {
+        let fault = "congest seat.leader to 16000 behind 300ms &";
+        let told = tell(&format!(
+            "regions 12ms 70ms 70ms{zones}; advance 8s; leaders seat; {fault}; advance 1150ms; leaders seat"
+        ));
+        assert!(told.contains("seat: led by"), "{told}");
+        !told.contains("[2 times]")
+    };
+    assert!(is_on_time(" led:z0,z1"));
+    assert!(is_on_time(""), "the failover is late");
+}

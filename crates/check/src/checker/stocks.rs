@@ -39,7 +39,6 @@ struct Detach {
     ttl: Micros,
     most: u64,
     net: u64,
-    unfinalized: bool,
 }
 
 impl Stocks {
@@ -53,9 +52,8 @@ impl Stocks {
         match step {
             StockStep::Fill { .. } => {}
             StockStep::Available { asked, left } => looks.push((asked, at, left)),
-            StockStep::Reserve { basket, most, net, ttl_ms, unfinalized } => {
-                let detach =
-                    Detach { asked: at.t, answered: NEVER, ttl: Micros::from(ttl_ms) * 1000, most, net, unfinalized };
+            StockStep::Reserve { basket, most, net, ttl_ms } => {
+                let detach = Detach { asked: at.t, answered: NEVER, ttl: Micros::from(ttl_ms) * 1000, most, net };
                 baskets.entry(basket).or_default().detaches.push(detach);
             }
             StockStep::Reserved { basket } => {
@@ -83,8 +81,7 @@ impl Basket {
         let least = sure.and_then(|last| begun[last..].iter().map(|it| if is_kept(it) { it.net } else { 0 }).min());
 
         let lag = |index| if index == 0 || answered < asked + PATIENCE { 0 } else { HANDOFF };
-        let shrunk =
-            (0..begun.len()).rfind(|&index| !begun[index].unfinalized && is_past(begun[index].answered, lag(index)));
+        let shrunk = (0..begun.len()).rfind(|&index| is_past(begun[index].answered, lag(index)));
         let later = begun[shrunk.map_or(0, |last| last + 1)..].iter().map(|it| it.most);
         let most = later.chain(shrunk.map(|last| begun[last].net)).max();
         // A resumer without an answer may keep it for its lease.

@@ -10,7 +10,7 @@ use crate::history::{History, LockWait};
 use crate::time::{At, MS, Micros, NEVER, SECOND};
 use crate::trouble::Timeline;
 use crate::world::World;
-use leasehold_proto::{GroupId, Key, TxnId};
+use leasehold_proto::{AbortReason, GroupId, Key, TxnId, Verdict};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 /// Time for a call to notice that its keys are wanted, and for a search to be repeated.
@@ -41,6 +41,14 @@ pub fn check(history: &History, timeline: &Timeline, findings: &mut Findings) {
     let holds = history.txns.iter().filter_map(|txn| Some(txn.detach.as_ref()?.handle?.txn));
     let seen: FxHashSet<_> =
         history.txns.iter().flat_map(|txn| &txn.identities).map(|&(id, _)| id).chain(holds).collect();
+    // One that has asked only its primary, and was never opened there, has held nothing. Its call has begun again.
+    let mut asked_of = FxHashMap::<TxnId, usize>::default();
+    history.asked.keys().for_each(|&(txn, _)| *asked_of.entry(txn).or_default() += 1);
+    let is_void = |txn: TxnId| {
+        let verdict = history.verdicts.get(&txn).map(|it| it.0);
+        let is_unopened = matches!(verdict, Some(Verdict::RolledBack { reason: AbortReason::NeverOpened, .. }));
+        is_unopened && !seen.contains(&txn) && asked_of.get(&txn) == Some(&1)
+    };
     let mut judged = FxHashSet::default();
     for wait in &long {
         let (Some(root), from, until) = (wait.identity, wait.until - LONGEST_CYCLE, wait.until) else { continue };
@@ -62,7 +70,8 @@ pub fn check(history: &History, timeline: &Timeline, findings: &mut Findings) {
             history.waits.iter().filter(is_stuck).filter_map(|it| Some((it.identity?, it.from))).collect();
         let decided = |txn| history.verdicts.get(&txn).map(|&(_, when)| when + RESOLVED);
         let is_open = |txn| decided(txn).unwrap_or(if seen.contains(&txn) { NEVER } else { 0 }) > from;
-        let live: Vec<_> = asks.iter().filter(|ask| ask.times[0] < until && is_open(ask.txn)).collect();
+        let live: Vec<_> =
+            asks.iter().filter(|ask| ask.times[0] < until && is_open(ask.txn) && !is_void(ask.txn)).collect();
         let only_waits = |ask: &Ask| match stuck.get(&ask.txn) {
             Some(&since) => since <= ask.times[0].max(from) && is_calm(ask.txn, from),
             None => !seen.contains(&ask.txn) && is_calm(ask.txn, ask.times[0]),
@@ -112,6 +121,25 @@ mod tests {
         }
         check(&history, &timeline, &mut findings);
         findings.violations.len()
+    }
+
+    #[test]
+    fn a_call_waits_for_its_own_earlier_identity_only_if_that_was_opened() {
+        let cycles = |reason| {
+            let nodes = (1..=3).map(|node| (format!("n:{node}"), String::new())).collect();
+            let map = ClusterMap::new(1, nodes, 2, 3, 60_000).unwrap();
+            let (mut timeline, mut findings) = (Timeline::default(), Findings::default());
+            timeline.place(&map, 0);
+            let mut history = History { map, ..History::default() };
+            let [old, new] = [0, 1].map(|number| TxnId { coordinator: FIRST_ID, number });
+            history.txns.push(TxnRecord { identities: vec![(new, 0)], ..TxnRecord::default() });
+            history.asked.extend([old, new].map(|id| ((id, 0), [("a".into(), vec![6 * SECOND])].into())));
+            history.verdicts.insert(old, (Verdict::RolledBack { reason, floor: Default::default() }, 7 * SECOND));
+            history.waits.push(LockWait { txn: 0, identity: Some(new), from: 5 * SECOND, until: 8 * SECOND });
+            check(&history, &timeline, &mut findings);
+            findings.violations.len()
+        };
+        assert_eq!([AbortReason::NeverOpened, AbortReason::Expired].map(cycles), [0, 1]);
     }
 
     #[test]

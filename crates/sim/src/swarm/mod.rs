@@ -138,9 +138,6 @@ pub fn run(seed: u64, shape: Shape, trace: bool) -> Report {
     if shape == Shape::Slow {
         run.world.timeline.begin(Trouble::Noise, 0);
     }
-    if shape == Shape::Regions && run.mix.setup.lead_from.is_empty() {
-        run.forget_distances();
-    }
     if run.mix.setup.sync.1 > 100 * MS {
         run.world.timeline.begin(Trouble::SlowDisks, 0);
     }

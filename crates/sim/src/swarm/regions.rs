@@ -54,17 +54,9 @@ impl Run {
 
     pub(super) fn change_lead_zones(&mut self) {
         let (gap, zones) = (self.within(20 * SECOND), list(&mut self.world.rng, 12));
-        if zones.is_empty() {
-            self.forget_distances();
-        }
         self.cues.push(self.world.now + gap, Cue::LeadFrom);
         self.world.findings.tally.count("lists of zones given");
         self.lead_from(zones.into_iter().map(zone_name).collect());
-    }
-
-    /// With no list the nodes take distance for a slow network, and so do the checks.
-    pub(super) fn forget_distances(&mut self) {
-        self.world.timeline.begin(Trouble::Noise, self.world.now);
     }
 
     fn lead_from(&mut self, zones: Vec<String>) {

@@ -5,7 +5,7 @@ use crate::disk::{Folder, Medium, Tmpfs};
 use crate::time::{Clock, NEVER, SECOND};
 use crate::trouble::Trouble;
 use leasehold_proto::format::New;
-use leasehold_proto::{Command, GroupId, META, NodeId, Reopen, Request, Risk, Timestamp};
+use leasehold_proto::{Command, GroupId, META, NodeId, Reopen, Request, Risk, Role, Timestamp};
 use rand::Rng;
 use std::collections::BTreeSet;
 use std::mem::{replace, swap, take};
@@ -54,7 +54,7 @@ pub(super) struct Copies {
     is_given_up: bool,
     /// It has had no proof, and has not caught up.
     pub doubted: bool,
-    /// The folder is a copy of these groups' files, in a format that shows it, and the node has not caught up. A replica that is
+    /// The folder is a copy of these groups' files, in a format that shows it, and they have yet to commit with it. A replica that is
     /// born there later is an original.
     pub copied: BTreeSet<GroupId>,
 }
@@ -128,6 +128,19 @@ impl World {
             (copies.bad, copies.doubted) = (true, true);
             self.timeline.begin(Trouble::Node(node), self.now);
             self.mend(node);
+        }
+    }
+
+    /// A replica counts as a copy until its group has committed with it, whatever the node's other groups do.
+    pub(super) fn witness_originals(&mut self, node: NodeId) {
+        if self.server(node).copies.copied.is_empty() || self.medium(node).unsynced().is_some() {
+            return;
+        }
+        for it in self.status(node).into_iter().flat_map(|status| status.replicas) {
+            let is_member = matches!(it.role, Role::Leader | Role::Follower) && it.leader.is_some();
+            if is_member && self.first_entries.get(&(it.group, it.term)).is_some_and(|&first| first <= it.committed) {
+                self.server(node).copies.copied.remove(&it.group);
+            }
         }
     }
 

@@ -206,6 +206,8 @@ pub struct World {
     consumers: Vec<consumer::Consumer>,
     /// By group, term and index.
     entries: FxHashMap<(GroupId, u64, u64), witness::Logged>,
+    /// The index at which each of a group's terms begins.
+    first_entries: FxHashMap<(GroupId, u64), u64>,
     happenings: VecDeque<Happening>,
 }
 
@@ -238,6 +240,7 @@ impl World {
             sessions: Vec::new(),
             consumers: Vec::new(),
             entries: FxHashMap::default(),
+            first_entries: FxHashMap::default(),
             happenings: VecDeque::new(),
         };
         world.found();

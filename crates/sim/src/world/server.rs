@@ -264,6 +264,7 @@ impl World {
         self.witness_deletions(id);
         self.send_outputs(id, outputs);
         self.start_sync(id);
+        self.witness_originals(id);
         self.check_mended(id);
         self.note_load(id);
         // A round takes some time, so that a node that never rests cannot stop the clock.

@@ -2,7 +2,7 @@
 
 use super::{Happening, World};
 use crate::claims::{Denial, Denied};
-use crate::history::{Asked, Grant, Listing, LockWait, Read, Refusal, Seen, Told, TxnRecord};
+use crate::history::{Asked, Called, Grant, Listing, LockWait, Read, Refusal, Seen, Told, TxnRecord};
 use crate::time::{MS, Micros, NEVER};
 use leasehold_coordinator::{Answer, Error, Handle, Lease, Op, Options, Outcome, PAGE_BYTES, Status, Step};
 use leasehold_proto::{
@@ -301,7 +301,8 @@ impl World {
             what,
         }));
         let awaits_detach = matches!(&op, Op::FindHold(key) if self.history.was_detaching(key, started));
-        let TxnRecord { writes, deltas, locks, prompt_calls, .. } = &mut self.history.txns[txn];
+        let keys = self.history.txns[txn].keys_needed_by(&op);
+        let TxnRecord { writes, deltas, locks, calls, .. } = &mut self.history.txns[txn];
         let may_wait = match op {
             Op::Lock { wait, .. } | Op::Prelock { wait, .. } | Op::Take { wait, .. } => wait > 0,
             Op::Commit { wait } | Op::Detach { wait, .. } => {
@@ -311,7 +312,7 @@ impl World {
             }
             _ => awaits_detach,
         };
-        prompt_calls.extend((!may_wait).then_some((started, self.now)));
+        calls.push(Called { started, ended: self.now, may_wait, keys });
         if let (Op::Resume(_), Err(error)) = (&op, &result) {
             self.history.txns[txn].refused_resume = Some((error.clone(), self.now));
         }

@@ -112,9 +112,10 @@ impl World {
         let (written, synced, applied) =
             (take(&mut medium.written), take(&mut medium.synced), take(&mut medium.applied));
         drop(medium);
-        written
-            .iter()
-            .for_each(|(group, entry)| _ = self.history.terms.entry((*group, entry.term)).or_insert(self.now));
+        for (group, entry) in &written {
+            self.history.terms.entry((*group, entry.term)).or_insert(self.now);
+            self.first_entries.entry((*group, entry.term)).or_insert(entry.index);
+        }
         for (group, entry) in
             written.iter().filter(|(group, entry)| *group != META && !entry.members && !entry.data.is_empty())
         {

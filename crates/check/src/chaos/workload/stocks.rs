@@ -64,8 +64,7 @@ impl Workload<'_> {
     async fn shop(&self, key: &str, basket: u32, plan: &Plan) -> Result<()> {
         let (db, mut held) = (self.session.db(), None::<(HoldHandle, u64)>);
         for &(most, net, ttl, pause) in &plan.changes {
-            let (ttl_ms, unfinalized) = (ttl.as_millis() as u32, !db.map().has(8));
-            self.note(key, StockStep::Reserve { basket, most, net, ttl_ms, unfinalized })?;
+            self.note(key, StockStep::Reserve { basket, most, net, ttl_ms: ttl.as_millis() as u32 })?;
             let detach = async {
                 let (mut txn, had) = match held {
                     Some((handle, had)) => (db.resume(handle).await?, had),
