@@ -29,4 +29,4 @@ A hold's own commit that deletes a key which it has published is a withdrawal to
 
 Eight bytes for each published row in a node's memory, up to ten in the log, and eight in its deletion. Every commit tests whether its transaction has published anything, and no row is read. It was not timed.
 
-A basket that was published before `finalize` ends with a plain deletion. A restore that begins while such a basket is open still takes its end for a refund, and counts it among the rows that it has left out.
+A basket that was published before `finalize` has no such timestamp, and replicas of both builds must store its end alike. So a restore first has the shard log that these end in withdrawals too, which name the earliest time. Any real write of their keys was before `finalize`, and so before the restore.

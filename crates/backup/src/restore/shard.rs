@@ -156,6 +156,11 @@ impl Refill {
     }
 }
 
+/// Before a run takes its snapshot. From then on the end of every basket there can be told from a deletion.
+pub async fn announce(cluster: &impl Cluster, portion: Portion) -> Result<()> {
+    lost(cluster, portion, None).await.map(drop)
+}
+
 /// Once a restore with `--overwrite` has brought back all their rows.
 pub async fn forget_unfinished(cluster: &impl Cluster, portions: &[Portion]) -> Result<()> {
     let is_unfinished = |it: &ShardRestore| matches!(it.phase, ShardPhase::Unfinished { .. });

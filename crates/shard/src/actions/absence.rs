@@ -37,6 +37,7 @@ pub(super) fn of_lock(s: &Snapshot, lock: &Lock, restores: bool) -> Act<()> {
 pub(super) fn lost(s: &Snapshot, begun: Option<Loss>, fx: &mut Effects) -> Act {
     let mut lost = s.state.missing.lost(s.state.unsafe_recoveries.ended);
     fx.restoring = begun.filter(|&begun| begun == lost.loss);
+    fx.withdraws_all = s.cx.map.has(9) && !s.state.missing.withdraws_all.0;
     // One that has given up only verdicts must not pass for one in which any row may be missing.
     if lost.loss == Loss::NONE && s.state.verdicts_erased != Timestamp::NONE {
         lost.loss.ranges = 1;

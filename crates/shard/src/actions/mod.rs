@@ -99,6 +99,7 @@ pub struct Effects<'a> {
     pub stamped: Option<(u64, Timestamp)>,
     pub replay: Option<Replay>,
     pub restoring: Option<Loss>,
+    pub withdraws_all: bool,
     /// It commits here, without a recent timestamp.
     pub undated: Option<Timestamp>,
 }

@@ -33,6 +33,9 @@ impl Leader {
                 self.emit(Effect::StopTtls(format::New(())));
             }
         }
+        if effects.withdraws_all {
+            self.emit(Effect::WithdrawAll(format::New(())));
+        }
         effects.restoring.into_iter().for_each(|loss| self.emit(Effect::Restoring(format::New(loss))));
         if let Some((ticket, at)) = effects.stamped {
             self.oracle_answered(cx, ticket, at, caller);

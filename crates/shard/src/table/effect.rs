@@ -98,6 +98,8 @@ pub enum Effect<'a> {
     LowerCeiling(New<8, Timestamp>),
     /// No ttl runs until the restore that has closed the shard opens it.
     StopTtls(New<9>),
+    /// From now on, the end of a row that was published before format 9 is a withdrawal too.
+    WithdrawAll(New<9>),
     #[cfg(feature = "next-format")]
     Mark(leasehold_proto::format::New<{ leasehold_proto::format::NEXT }, u64>),
 }

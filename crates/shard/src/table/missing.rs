@@ -29,6 +29,8 @@ pub struct Missing {
     pub restoring: Since<8, Option<Loss>>,
     /// Only while the shard is closed.
     pub stops_ttls: Since<9, bool>,
+    /// See [`Written`](super::published::Written).
+    pub withdraws_all: Since<9, bool>,
 }
 
 impl Missing {

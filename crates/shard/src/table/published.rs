@@ -32,7 +32,7 @@ pub const ROW_BYTES: usize = 2 * size_of::<Blob>();
 pub type Rows = Vec<(Blob, Blob)>;
 
 /// The [`written`](crate::mvcc::versions::Row::written) of the row that a key had before it was published. With `NONE`, as
-/// before format 9, its withdrawal is a plain deletion.
+/// before format 9, its end is a plain deletion until a restore has asked what the shard has lost.
 pub type Written = format::Since<9, Timestamp>;
 
 /// The rows of one detach, whose keys it has read at this timestamp. Each has its [`Written`], or none has.
@@ -179,7 +179,7 @@ impl State {
     pub fn written_before_publishing(&self, holder: Option<&TxnState>, key: &[u8]) -> Option<Timestamp> {
         let listed = holder.and_then(|holder| self.published_with(holder).find_map(|list| list.get(key)));
         let written = listed.map(|&(.., written)| written).or_else(|| Some(self.debts.get(key)?.written))?;
-        Some(written.0).filter(|&at| at != Timestamp::NONE)
+        Some(written.0).filter(|&at| at != Timestamp::NONE).or(self.missing.withdraws_all.0.then_some(SOME_VERSION))
     }
 
     /// Those of a commit's deletions that are withdrawals, before it is applied.

@@ -267,6 +267,7 @@ impl State {
                 self.missing.superseded.apply(replay.0);
                 self.missing.stops_ttls.0 &= self.missing.superseded.is_replaying();
             }
+            Effect::WithdrawAll(_) => self.missing.withdraws_all.0 = true,
             Effect::StopTtls(_) => self.missing.stops_ttls.0 = true,
             Effect::Bar(New((txn, floor))) => {
                 self.barred.insert(txn, floor);

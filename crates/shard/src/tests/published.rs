@@ -135,3 +135,23 @@ fn a_crowd_of_baskets_lapses_in_time_and_in_few_entries() {
     }
     assert!(rig.entries - before <= 600, "{} entries in 27 s", rig.entries - before);
 }
+
+#[test]
+fn the_end_of_a_basket_from_before_finalize_is_no_write_once_a_restore_has_asked() {
+    for has_asked in [false, true] {
+        let mut rig = Rig::new();
+        rig.map.format = 8;
+        rig.prepare_to_publish(txn(1, 1), SEAT, 60_000);
+        rig.advance(100);
+        rig.map.format = 9;
+        if has_asked {
+            rig.send(2, Request::Lost(New(None)));
+        }
+        rig.settle();
+        rig.restart();
+        rig.resolve(txn(1, 1), LAPSED, None);
+        rig.advance(100);
+        let row = rig.row(&SEAT).unwrap();
+        assert_eq!((row.bytes(), row.written() < row.version), (None, has_asked));
+    }
+}

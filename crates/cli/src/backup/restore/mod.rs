@@ -204,6 +204,9 @@ impl Args {
         let shard = self.shard.map(|_| portions[0]);
         // It waits for the end of a recovery, which would count as a loss.
         let losses = Losses::find(live, &portions).await?;
+        if let Some(portion) = shard.filter(|_| !self.overwrite) {
+            shard::announce(live, portion).await?;
+        }
         let start = &Start::now(db, portions).await?;
         let before = self.find_target(cluster, scope).await?;
         let refill = |source: &Source| {
