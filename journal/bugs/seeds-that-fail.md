@@ -16,6 +16,7 @@ Those from 40,000,000 to 40,022,699 ran at 4b92809c, and the lower ones at 7e761
 |---|---|---|
 | `sick` 40003680 | A live holder lost its lease | [Small answers hid lost heartbeats](work-hides-lost-heartbeats.md) |
 | `regions` 40018210 | A shard had no leader for 8 s | [A replica that heard nothing put elections off](deaf-replica-puts-elections-off.md) |
+| `sick` 1112 | The audit met a damaged row | [It counted as lost while its log was on its way](lost-while-its-log-returns.md). Its judge had been loosened in error |
 | `sick` 3102973 | Calls waited 2.2 to 2.7 s for a timestamp | The client's node for those was behind a queue of 2 s. Two others answered its search at once, but each late answer of that node passed for a sign that it worked. Now only an answer to a call from after the check does. The test is `a_coordinator_leaves_a_node_whose_timestamps_keep_coming_late` |
 | `regions` 2002974 | A leader that lost large packets was replaced after 1.0 s | A link got four times its round trip before it was tested, and as long again before it was down. The distance now counts once. At 70 ms and five timings, that failover went from 0.76-0.80 s to 0.70-0.74 |
 
@@ -48,7 +49,6 @@ Each passes with its judge corrected and the same events.
 | `stormy` 3100944 | A holder that "kept reaching" its shard lost its lease | It had heard no node for 2.4 s of a 2 s lease, so P6 demanded the expiry. An outage put that off by 3 s. Its only call had taken no key, and the judge counted a lease from the first key | Counts such a lease from when its holder was told of it |
 | `stormy` 40018186 | A key that a cancelled call had asked for stayed locked | The simulated application crashed in the same microsecond, before anything was sent. The lease ended in time | Expects no release from a transaction that is abandoned in that round |
 | `regions` 40009512 | Two replicas had no leader for 7 s | The meta group was down, and the leader was cut off 0.15 s after the third replica had come back. That is [the exception](../../docs/promises.md#the-fault-model) in the promises. The judge allowed 0.1 s for the news and a round trip | Adds the distance twice |
-| `sick` 1112 | The audit met a damaged row | Two replicas lost it, and the third was at entry 50 of 86. The only log that reached back so far was on a node that lost large packets. So the row was [lost](../../docs/damage.md), and the simulated operator did not believe it | Does not count the log of such a node |
 | `regions` 40002666 | Calls failed as `damaged` | The only sound copy was cut off. The judge took a replica that was just moving in for another | Counts only replicas that have rows |
 | `sick` 1487 | Reads failed after 7.6 s of their 10 | Their only sound copy was behind a link of 4 kB/s, which the judge accepted as the cause of a wait but not of a timeout. The client's clock ran at 137% | Accepts it for both |
 | `regions` 1000451 | A new shard waited for an operator | Two of its folders were copies. The third replica was born after its folder had been copied, and so was an original. The manual [says](../../docs/promises.md#old-disks) that such a shard waits | Knows which groups a copy had |

@@ -387,7 +387,7 @@ impl Mender {
         self.watch_move(io, raft, state, under_way);
         self.begin_fetch(io, raft, state);
 
-        let lost = self.peers.lost(io.now, &self.holes);
+        let lost = self.peers.lost(io, &self.holes);
         log(io, raft, &lost.without(&self.lost), "cannot be read on any replica that answers");
         let is_changed = is_changed || lost != self.lost;
         self.lost = lost;

@@ -35,6 +35,8 @@ pub struct Peer {
     report: Option<Report>,
     /// Or when it was first probed.
     heard_at: u64,
+    /// When it began to report, at first or after being away.
+    back_at: Option<u64>,
     /// It has just answered this replica as its leader, so it will answer the next probe too.
     is_following: bool,
     /// The leader's log cannot bring it up to date.
@@ -162,6 +164,9 @@ impl Peers {
         } else if now >= peer.checked_at + (RECHECK << peer.rechecks) {
             (peer.has_gained, peer.checked_at, peer.rechecks) = (true, now, (peer.rechecks + 1).min(8));
         }
+        if peer.report.is_none() || now >= peer.heard_at + AWAY {
+            peer.back_at = Some(now);
+        }
         (peer.report, peer.heard_at, peer.is_old) = (Some(report), now, is_old);
     }
 
@@ -233,12 +238,24 @@ impl Peers {
     }
 
     /// Those of `holes` that no peer which answers can mend.
-    pub fn lost(&self, now: u64, holes: &RangeSet) -> RangeSet {
-        let answering = self.peers.values().filter(|peer| !peer.is_away(now));
-        if answering.clone().any(|peer| peer.prospect() == Some(Prospect::Open)) {
+    pub fn lost(&self, io: &Io, holes: &RangeSet) -> RangeSet {
+        let answering = self.peers.values().filter(|peer| !peer.is_away(io.now));
+        if answering.clone().any(|peer| self.is_catching_up(io, peer)) {
             return RangeSet::default();
         }
         answering.fold(holes.clone(), |lost, peer| lost.without(&peer.may_cover(holes)))
+    }
+
+    /// Whether that peer's old store is getting the log that it lacks. Its word that the lender is silent is out of date
+    /// while the lender has only just come back.
+    fn is_catching_up(&self, io: &Io, peer: &Peer) -> bool {
+        let is_just_back = |it: &Peer| it.back_at.is_some_and(|at| io.now < at + AWAY);
+        match peer.prospect() {
+            Some(Prospect::Open) => true,
+            Some(Prospect::Awaits(lender)) if lender == io.id => is_just_back(peer),
+            Some(Prospect::Awaits(lender)) => self.peers.get(&lender).is_some_and(is_just_back),
+            Some(Prospect::Stranded) | None => false,
+        }
     }
 
     /// A peer that is away, and may have some of `holes`.

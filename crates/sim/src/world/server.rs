@@ -304,13 +304,12 @@ impl World {
         self.history.sole_sources.extend(sole);
     }
 
-    /// The nodes say that no log can bring this replica up to date. That counts only if the logs of those that can send it
-    /// entries bear it out, and only for the ranges that are damaged elsewhere now.
+    /// The nodes say that no log can bring this replica up to date. That counts only if the running ones' logs bear it out,
+    /// and only for the ranges that are damaged elsewhere now.
     fn witness_stranded(&mut self, id: NodeId, group: GroupId) {
         let replica = |node| self.status(node)?.replicas.into_iter().find(|it| it.group == group);
         let Some(own) = replica(id).filter(|own| own.applied > 0) else { return };
-        let can_send = |&node: &NodeId| node != id && !self.sick.loses_large_packets(node);
-        let others = Vec::from_iter(self.nodes().filter(can_send).filter_map(replica));
+        let others = Vec::from_iter(self.nodes().filter(|&node| node != id).filter_map(replica));
         let needed = others.iter().map(|it| it.first_index - 1).max().unwrap_or(0);
         if !others.iter().any(|it| it.first_index <= own.committed + 1 && it.committed >= needed) {
             for other in self.nodes().filter(|&node| node != id) {

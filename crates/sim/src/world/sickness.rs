@@ -163,10 +163,6 @@ impl Sick {
         }
     }
 
-    pub fn loses_large_packets(&self, node: NodeId) -> bool {
-        self.of(node).any(|it| matches!(it, Sickness::LosesPacketsOver(_)))
-    }
-
     fn is_starved(&self, node: NodeId) -> bool {
         self.nodes.contains(&(node, Sickness::Starved))
     }

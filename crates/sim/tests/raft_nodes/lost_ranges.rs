@@ -495,6 +495,31 @@ fn a_replaced_store_mends_the_others_once_the_only_log_that_reaches_it_is_back()
     }
 }
 
+#[test]
+fn a_row_is_not_called_lost_once_the_only_log_that_can_mend_it_is_back() {
+    let (mut cluster, _) = with_a_rebuilt_leader(13, 1);
+    (1..=2).for_each(|id| damage(&mut cluster, id, 10..11, 0));
+    cluster.kill(2);
+    assert_eq!(command(&mut cluster, 1, Command::Scrub), Some(Response::Done));
+    cluster.start(3);
+    cluster.wait_for(5_000, |cluster| cluster.said("shard 0: installed a snapshot") == 2);
+    cluster.pass(5_000);
+    assert!(matches!(get(&mut cluster, Timestamp::NONE, 10), Some(Response::Damaged { .. })));
+
+    cluster.start(2);
+    pass_without(&mut cluster, 500, "Mend(Loan");
+    for _ in 0..100 {
+        pass_without(&mut cluster, 10, "Mend(Loan");
+        assert_eq!([1, 2, 3].map(|id| integrity(&cluster, id).lost), [0; 3]);
+    }
+    // Calls do not wait for good for a log that never comes.
+    pass_without(&mut cluster, 3_000, "Mend(Loan");
+    assert!(matches!(get(&mut cluster, Timestamp::NONE, 10), Some(Response::Damaged { .. })));
+    assert!(matches!(command(&mut cluster, 1, Command::GiveUp(rows(10..11))), Some(Response::Invalid(_))));
+    cluster.wait_for(5_000, agree);
+    assert!(cluster.has(1, &key(10)));
+}
+
 /// Row 10 is lost. Only node 3's replaced store can give it, with the log of node 2, which is down and has not found its own
 /// damage. The shard has made `later` commits since.
 fn with_an_unaware_lender(seed: u64, later: usize) -> Cluster {
