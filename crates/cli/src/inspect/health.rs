@@ -208,6 +208,15 @@ impl Group {
         has_disk(&replica) && 2 * self.replicas.iter().filter(has_disk).count() > voters
     }
 
+    /// For the child of a split. A replica that has yet to be born will be made from its node's replica of the parent.
+    fn inherit_bad_disks(&mut self, parent: &Group) {
+        for unborn in self.replicas.iter_mut().filter(|it| it.waiting.is_none() && !it.has_store) {
+            if parent.replicas.iter().any(|it| it.address == unborn.address && it.says("empty or old")) {
+                unborn.waiting = Some("its disk is empty or old; it waits for the shard that is being split".into());
+            }
+        }
+    }
+
     fn awaiting_consent(&self) -> impl Iterator<Item = &Replica> {
         self.replicas.iter().filter(|it| self.leader.is_none() && it.waiting.as_deref().is_some_and(needs_consent))
     }
@@ -227,7 +236,12 @@ impl Group {
 impl Health {
     pub fn of(survey: &mut Survey) -> Health {
         let (restore, survey) = (super::restore::problem(survey), &*survey);
-        let shards: Vec<Group> = survey.map.born().map(|shard| group(survey, shard)).collect();
+        let mut shards: Vec<Group> = survey.map.born().map(|shard| group(survey, shard)).collect();
+        if let Some(child) = survey.splitting
+            && let Some((parent, child)) = survey.map.parent(child).zip(shards.get_mut(child as usize))
+        {
+            child.inherit_bad_disks(&group(survey, parent));
+        }
         let meta = group(survey, META);
         let groups = || shards.iter().chain([&meta]);
         let nodes: Vec<Node> = survey.map.nodes.iter().map(|info| node(survey, info)).collect();
@@ -665,6 +679,22 @@ mod tests {
         let (old, booted) = ("its disk is empty or old", "it cannot prove that its disk is current");
         assert!(advice([old, booted, booted]).contains("`leasehold accept-risk b --intact --yes`"));
         assert!(advice([old, old, booted]).contains("`leasehold accept-risk a`"));
+    }
+
+    #[test]
+    fn nobody_is_advised_to_vouch_for_the_child_of_a_split_whose_parent_has_lost_most_disks() {
+        let advice = |disk: &str| {
+            let replicas = vec![recovering("b", disk), recovering("c", disk)];
+            let parent = Group { id: Some(0), replicas, ..Group::default() };
+            let why = "it cannot prove that its disk is current; it waits to hear from node 2 and node 3";
+            let unborn = |address| Replica { state: State::CatchingUp, waiting: None, ..recovering(address, "") };
+            let replicas = vec![Replica { has_store: true, ..recovering("a", why) }, unborn("b"), unborn("c")];
+            let mut child = Group { id: Some(1), replicas, ..Group::default() };
+            child.inherit_bad_disks(&parent);
+            group_problem(&child, []).unwrap().1
+        };
+        assert!(advice("its disk is empty or old").contains("`leasehold accept-risk a` goes on without the commits"));
+        assert!(advice("it cannot prove that its disk is current").contains("accept-risk a --intact"));
     }
 
     #[test]
