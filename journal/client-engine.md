@@ -79,7 +79,7 @@ The first pair leaves open whether the changes before the engine cost a little: 
 A turn has no longest time, so nothing can tell a busy runtime from a hung one within a lease. The promise that a coordinator which reaches its shard keeps its locks wins over freeing a hung application's quickly.
 Leases are renewed while the process runs. A watchdog wakes one task on the application's runtime every second, and stops the renewals while that has not run for `hang_timeout`. The 150 lines that read tokio's metrics are gone.
 
-A hung application now keeps its locks for 35 s by default, where it was 5. One whose run queue is longer than that loses them too, though the metrics could tell it from a hang. The gateway renews only up to each application's last ping, which a hung worker does not read, so its bound is unchanged.
+A hung application now keeps its locks for 35 s by default, where it was 5. One whose run queue was longer than that lost them too, until [the metrics came back](bugs/busy-runtime-counts-as-hung.md) as a second sign. The gateway renews only up to each application's last ping, which a hung worker does not read, so its bound is unchanged.
 
 ## Threads and forks
 

@@ -234,3 +234,21 @@ fn only_the_transactions_of_a_runtime_that_hangs_lose_their_locks() {
         }
     });
 }
+
+/// A blocking wrapper: the runtime that connected stays idle, and the calls are made on a short-lived one, or on none.
+#[test]
+fn a_transaction_does_not_inherit_a_hang_from_before_its_last_call() {
+    let (rival, idle) = (Runtime::new().unwrap(), one_thread());
+    let store = rival.block_on(Store::small());
+    let db = idle.block_on(store.connect(Client::builder().hang_timeout(Duration::from_secs(4))));
+    let patient = rival.block_on(store.connect(Client::builder().lock_wait(Duration::from_secs(60))));
+    let mut txn = one_thread().block_on(hold(&db, Duration::from_secs(5)));
+    let began = Instant::now();
+    while began.elapsed() < Duration::from_secs(12) {
+        std::thread::sleep(Duration::from_millis(200));
+        block_on(txn.get("price")).unwrap();
+        assert!(!txn.lease_lost(), "after {:?}", began.elapsed());
+    }
+    drop(rival.block_on(hold(&patient, LEASE)));
+    assert!(txn.lease_lost());
+}

@@ -85,7 +85,7 @@ impl ClientBuilder {
         ClientBuilder { timeout, ..self }
     }
 
-    /// A lease is no longer renewed once its transaction's runtime has kept a task waiting for this long. It is at least
+    /// A lease is no longer renewed once its transaction's runtime has run no task for this long. It is at least
     /// 100 ms. The default is 30 s, or the client's lease if that is longer.
     pub fn hang_timeout(self, hang_timeout: Duration) -> Self {
         ClientBuilder { hang_timeout: Some(hang_timeout), ..self }
@@ -151,7 +151,13 @@ impl ClientBuilder {
         let search = threads.work.spawn(first_map(dialer.clone(), endpoints.clone(), name, self.timeout));
         let map = AbortOnDropHandle::new(search).await.map_err(|error| cannot_start(error.into()))??;
         let memory = Memory::new(self.resume_memory.clone()).into();
-        let config = Config { timeout: micros(self.timeout), check_lease: self.check_lease, memory, ..Config::new(0) };
+        let config = Config {
+            timeout: micros(self.timeout),
+            hang_timeout: micros(hang_timeout),
+            check_lease: self.check_lease,
+            memory,
+            ..Config::new(0)
+        };
         let pool = Pool::start(config, map, dialer, endpoints, threads, hang_timeout).map_err(cannot_start)?;
         Ok(Client::new(pool, self))
     }

@@ -64,7 +64,7 @@ impl Session {
         let (handle, (caller, result)) = (self.handle, oneshot::channel());
         self.post(move |state, now| {
             state.callers.insert(handle, caller);
-            runtime.into_iter().for_each(|runtime| state.coordinator.calls_from(now, handle, runtime));
+            state.coordinator.calls_from(now, handle, runtime);
             state.coordinator.submit(now, handle, op);
         });
         let running = Running(self);

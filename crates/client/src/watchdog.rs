@@ -1,9 +1,11 @@
 //! Notices that a runtime of the application's has hung.
 //!
-//! Invariant: it counts as hung only while no task that was woken for this has run for the whole `hang_timeout`.
+//! Invariant: it counts as hung only while, for the whole `hang_timeout`, a task that was woken for this has not run, and
+//! tokio's figures have shown no other task's turn.
 //!
 //! Such a task is a *beacon*. It needs neither timers nor I/O, so any runtime can have one. The runtime that connects gets
-//! one, and so does each that calls.
+//! one, and so does each that calls. Neither sign is enough alone: a beacon waits behind every task in the runtime's queue,
+//! and a few long tasks that only yield change no figure.
 
 use crate::runtime::Threads;
 use leasehold_coordinator::{RuntimeId, RuntimeState};
@@ -13,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use tokio::runtime::{Handle, Id};
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
 /// The longest pause between two questions to a beacon.
@@ -73,30 +75,74 @@ impl Watchdog {
 
     fn light(&self, application: &Handle, runtime: RuntimeId) -> Beacon {
         let (questions, mut asked) = mpsc::unbounded_channel::<oneshot::Sender<()>>();
-        application.spawn(async move {
-            while let Some(question) = asked.recv().await {
-                _ = question.send(());
-            }
-        });
         let (ask, report, hang_timeout) = (questions.clone(), self.report.clone(), self.hang_timeout);
+        let (application, pace) = (application.clone(), PACE.min(hang_timeout / 10));
         report(runtime, RuntimeState::Runs);
         let asking = self.threads.pulse.spawn(async move {
-            while timeout(PACE.min(hang_timeout / 10), ask.closed()).await.is_err() {
+            // A task that a worker spawns can stay in a slot of that worker's, where no other takes it.
+            application.spawn(async move {
+                while let Some(question) = asked.recv().await {
+                    _ = question.send(());
+                }
+            });
+            let mut hangs = false;
+            let mut note_silence = |silence: Duration| {
+                if hangs != (silence >= hang_timeout) {
+                    hangs = !hangs;
+                    if hangs {
+                        tracing::warn!(
+                            "a runtime has run no task for {hang_timeout:?}, so its transactions' leases run out"
+                        );
+                    }
+                    report(runtime, if hangs { RuntimeState::Hangs } else { RuntimeState::Runs });
+                }
+            };
+            while timeout(pace, ask.closed()).await.is_err() {
                 let (question, mut answer) = oneshot::channel();
                 _ = ask.send(question);
-                if timeout(hang_timeout, &mut answer).await.is_err() {
-                    tracing::warn!(
-                        "a runtime has run no task for {hang_timeout:?}, so its transactions' leases run out"
-                    );
-                    report(runtime, RuntimeState::Hangs);
-                    if answer.await.is_ok() {
-                        report(runtime, RuntimeState::Runs);
+                let mut progress = Progress::of(&application);
+                loop {
+                    match timeout(pace, &mut answer).await {
+                        Ok(answer) => break answer.into_iter().for_each(|()| note_silence(Duration::ZERO)),
+                        Err(_) => note_silence(progress.silence(&application)),
                     }
                 }
             }
             report(runtime, RuntimeState::ShutDown);
         });
         Beacon { runtime, questions, asking: AbortOnDropHandle::new(asking) }
+    }
+}
+
+/// Those of tokio's figures that only a worker between two tasks can lower, or raise.
+struct Progress {
+    queued: usize,
+    alive: usize,
+    busy: Duration,
+    made_at: Instant,
+}
+
+impl Progress {
+    fn of(runtime: &Handle) -> Progress {
+        let metrics = runtime.metrics();
+        #[cfg(target_has_atomic = "64")]
+        let busy = (0..metrics.num_workers()).map(|worker| metrics.worker_total_busy_duration(worker)).sum();
+        #[cfg(not(target_has_atomic = "64"))]
+        let busy = Duration::ZERO;
+        Progress {
+            queued: metrics.global_queue_depth(),
+            alive: metrics.num_alive_tasks(),
+            busy,
+            made_at: Instant::now(),
+        }
+    }
+
+    /// Looks again, and says for how long they have shown none.
+    fn silence(&mut self, runtime: &Handle) -> Duration {
+        let now = Progress::of(runtime);
+        let has_run = now.queued < self.queued || now.alive < self.alive || now.busy > self.busy;
+        *self = Progress { made_at: if has_run { now.made_at } else { self.made_at }, ..now };
+        self.made_at.elapsed()
     }
 }
 
@@ -110,15 +156,15 @@ mod tests {
     const NEVER: Duration = Duration::from_secs(60);
 
     /// It was connected on no runtime.
-    fn watchdog() -> (Watchdog, mpsc::Receiver<(RuntimeId, RuntimeState)>) {
+    fn watchdog(hang_timeout: Duration) -> (Watchdog, mpsc::Receiver<(RuntimeId, RuntimeState)>) {
         let threads = Builder::new_current_thread().build().unwrap().block_on(Threads::start()).unwrap();
         let (report, reports) = mpsc::channel();
-        (Watchdog::new(Duration::from_millis(100), threads, move |id, state| _ = report.send((id, state))), reports)
+        (Watchdog::new(hang_timeout, threads, move |id, state| _ = report.send((id, state))), reports)
     }
 
     #[test]
     fn each_runtime_is_reported_by_itself_until_it_shuts_down() {
-        let (watchdog, reports) = watchdog();
+        let (watchdog, reports) = watchdog(Duration::from_millis(100));
         for number in [1, 2].map(RuntimeId) {
             let idle = Builder::new_current_thread().build().unwrap();
             assert_eq!(idle.block_on(async { [watchdog.watch(), watchdog.watch()] }), [Some(number); 2]);
@@ -129,9 +175,39 @@ mod tests {
         }
     }
 
+    /// Once a runtime that never runs a task has been reported three times over, `runtime` must not have been.
+    fn assert_no_hang_of(runtime: RuntimeId, watchdog: &Watchdog, reports: &mpsc::Receiver<(RuntimeId, RuntimeState)>) {
+        for _ in 0..3 {
+            let idle = Builder::new_current_thread().build().unwrap();
+            let hang = (idle.block_on(async { watchdog.watch() }).unwrap(), Hangs);
+            let mut earlier =
+                std::iter::repeat_with(|| reports.recv_timeout(NEVER).unwrap()).take_while(|it| *it != hang);
+            assert!(earlier.all(|it| it != (runtime, Hangs)));
+        }
+    }
+
+    #[test]
+    fn a_runtime_that_works_off_a_long_queue_does_not_hang() {
+        let (watchdog, reports) = watchdog(Duration::from_secs(2));
+        let busy = Builder::new_multi_thread().worker_threads(1).build().unwrap();
+        (0..20_000).for_each(|_| drop(busy.spawn(async { std::thread::sleep(Duration::from_millis(10)) })));
+        assert_no_hang_of(busy.block_on(async { watchdog.watch() }).unwrap(), &watchdog, &reports);
+    }
+
+    #[test]
+    fn a_task_that_calls_first_and_then_blocks_is_no_hang() {
+        let (watchdog, reports) = watchdog(Duration::from_secs(2));
+        let healthy = Builder::new_multi_thread().worker_threads(2).build().unwrap();
+        let stuck = healthy.spawn(async move {
+            let runtime = watchdog.watch().unwrap();
+            std::thread::spawn(move || assert_no_hang_of(runtime, &watchdog, &reports)).join()
+        });
+        healthy.block_on(stuck).unwrap().unwrap();
+    }
+
     #[test]
     fn a_call_from_the_clients_own_thread_hides_no_hang() {
-        let (watchdog, _reports) = watchdog();
+        let (watchdog, _reports) = watchdog(Duration::from_millis(100));
         assert_eq!(watchdog.threads.work.block_on(async { watchdog.watch() }), None);
     }
 }

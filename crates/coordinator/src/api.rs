@@ -20,6 +20,8 @@ pub struct Config {
     pub id: u64,
     /// How long an operation may go without an answer, apart from waiting in line for a lock.
     pub timeout: Micros,
+    /// How long a call shows that its transaction does not [hang](crate::hangs) with another's runtime.
+    pub hang_timeout: Micros,
     /// Acts on a heartbeat's word that a lease is lost. Without it the commit is sent, for the shard to refuse.
     pub check_lease: bool,
     /// Shared by coordinators of one cluster whose commits are to be in order.
@@ -33,7 +35,7 @@ pub struct Config {
 impl Config {
     pub fn new(id: u64) -> Config {
         let (last_commit, new_name, memory) = Default::default();
-        Config { id, timeout: 10_000 * MS, check_lease: true, last_commit, new_name, memory }
+        Config { id, timeout: 10_000 * MS, hang_timeout: 0, check_lease: true, last_commit, new_name, memory }
     }
 }
 

@@ -279,11 +279,12 @@ impl Coordinator {
         self.world.heartbeats.set_runtime(self.world.now(), runtime, state);
     }
 
-    /// Makes `runtime` one of the transaction's.
-    pub fn calls_from(&mut self, now: Micros, handle: Handle, runtime: RuntimeId) {
+    /// Notes a call, and makes `runtime` one of the transaction's.
+    pub fn calls_from(&mut self, now: Micros, handle: Handle, runtime: Option<RuntimeId>) {
         self.set_time(now);
         if self.entries.contains_key(&handle) {
-            self.world.heartbeats.calls_from(self.world.now(), handle, runtime);
+            let now = self.world.now();
+            self.world.heartbeats.calls_from(now, handle, runtime, now.saturating_add(self.world.config.hang_timeout));
         }
     }
 
@@ -589,6 +590,7 @@ impl Coordinator {
                 if let (Err(Error::Unknown { token }), Some(cause)) = (&mut result, &self.shut_out) {
                     token.doubt = Doubt::of(cause);
                 }
+                world.heartbeats.hangs.end_call(handle, world.now().saturating_add(world.config.hang_timeout));
                 world.router.outputs.push_back(Output::Done { handle, result });
             }
             None => {}

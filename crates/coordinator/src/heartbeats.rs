@@ -196,7 +196,7 @@ impl Shard {
     fn list(&mut self, now: Micros, hangs: &Hangs) -> Vec<(TxnId, Option<Micros>)> {
         self.listed_a_hung_one = false;
         let members = self.members.iter_mut().filter(|(_, member)| member.listed_from <= now).map(|(&txn, member)| {
-            let hung_since = hangs.since(member.handle);
+            let hung_since = hangs.since(now, member.handle);
             self.listed_a_hung_one |= hung_since.is_some();
             let alive_at = member.owner.as_mut().map(|owner| {
                 // A hang is a gap in its signs of life.
@@ -416,8 +416,8 @@ impl Heartbeats {
         self.hangs.set(now, runtime, state).into_iter().for_each(|since| self.end_hang(now, since));
     }
 
-    pub fn calls_from(&mut self, now: Micros, handle: Handle, runtime: RuntimeId) {
-        self.hangs.add_caller(handle, runtime).into_iter().for_each(|since| self.end_hang(now, since));
+    pub fn calls_from(&mut self, now: Micros, handle: Handle, runtime: Option<RuntimeId>, alive_until: Micros) {
+        self.hangs.begin_call(now, handle, runtime, alive_until).into_iter().for_each(|it| self.end_hang(now, it));
     }
 
     /// After a long hang, the leases that were not renewed in full cannot wait for their turn. After a short one they

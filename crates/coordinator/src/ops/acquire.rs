@@ -378,7 +378,7 @@ impl Acquire {
                 return pending(world, self.reading.give_up_at);
             }
             // The new lease would count from now, though the application has been hung since before the last one ended.
-            if self.has_started_over && world.heartbeats.hangs.since(txn.handle).is_some() {
+            if self.has_started_over && world.heartbeats.hangs.since(world.now(), txn.handle).is_some() {
                 pending::<()>(world, self.reading.give_up_at)?;
                 return Ok(Progress::Until(world.now() + crate::hangs::LOOK_AGAIN));
             }
