@@ -2,6 +2,7 @@
 
 import shutil
 import signal
+import time
 from pathlib import Path
 
 from cases.tls import HOSTS, Secured, certs
@@ -60,6 +61,39 @@ def a_watch_goes_on_once_its_revoked_certificate_is_replaced(w: World) -> None:
         shutil.copy(ours / "next" / file, folder)
     w.client(gateway, tls=f"{ours}/next").put("order", "ann")
     eventually(lambda: tries(lambda: watch.values(1), "unavailable") == ["ann"], 60)
+
+
+@case()
+def a_gateways_old_certificate_can_be_revoked_once_the_transactions_from_before_its_renewal_have_ended(
+    w: World,
+) -> None:
+    w.needs("renewal")
+    cluster = Secured(w, ours := certs(w.folder / "ours", *HOSTS))
+    own, folder = (Path(shutil.copytree(ours / name, w.folder / name)) for name in ("gateway", "client"))
+    gateway = cluster.gateway_with(own)
+    app = w.client(way := Proxy(gateway.address), tls=str(folder), lease_ms=LONG_MS)
+    before = app.transaction()
+    before.lock(["before"])
+
+    dials = way.accepted
+    certs(ours, "--role", "gateway", "--name", "next", "--renews", "gateway", *HOSTS)
+    for name in "cert.pem", "key.pem":
+        shutil.copy(ours / "next" / name, own)
+    gateway.process.send_signal(signal.SIGHUP)
+    eventually(lambda: app.get("seat") is None and way.accepted > dials)
+    assert before.commit()
+    eventually(lambda: app.get("seat") is None and way.ended >= dials)
+
+    with app.transaction() as after:
+        after.lock(["after"])
+        # It is refused only once it has read the list, and `app` reads it as often.
+        witness = w.client(cluster.gateway, tls=str(folder))
+        witness.get("seat")
+        shutil.copy(certs(ours, "--revoke", "gateway") / "revoked.pem", folder)
+        eventually(lambda: not tries(lambda: [witness.get("seat")], "unavailable"))
+        time.sleep(1.5)
+        after.put("after", "ann")
+    assert app.get("after") == "ann"
 
 
 @case()

@@ -34,6 +34,7 @@ use tonic::transport::server::Server;
 use tower::util::{MapRequestLayer, MapResponseLayer};
 
 const HANDSHAKE: Duration = Duration::from_secs(10);
+const BETWEEN_LOOKS_FOR_RENEWAL: Duration = Duration::from_secs(1);
 const BETWEEN_DIALS: Duration = Duration::from_millis(500);
 /// What waits in the kernel is ahead of every ping. Until then the streams take turns.
 #[cfg(target_os = "linux")]
@@ -51,8 +52,11 @@ pub struct Worker {
 #[derive(Clone)]
 enum Door {
     Plain(mpsc::Sender<Connection<TcpStream>>),
-    Tls(Tls, mpsc::Sender<Connection<tokio_rustls::server::TlsStream<TcpStream>>>),
+    Tls(Tls, watch::Receiver<TlsDoor>),
 }
+
+/// For one certificate of the gateway's. It closes when that is replaced.
+type TlsDoor = mpsc::WeakSender<Connection<tokio_rustls::server::TlsStream<TcpStream>>>;
 
 /// What the workers have in common.
 pub struct Shared {
@@ -89,9 +93,11 @@ impl Worker {
             .add_service(methods.clone().into_server())
             .add_service(reflection().build_v1()?)
             .add_service(reflection().build_v1alpha()?);
+        let (room, stopping) = (shared.write_room.clone(), shared.stopping.clone());
+        let site = Site { runtime: runtime.clone(), routes, room, stopping };
         let door = match &shared.tls {
-            None => Door::Plain(serve(&runtime, routes, shared)),
-            Some(tls) => Door::Tls(tls.clone(), serve(&runtime, routes, shared)),
+            None => Door::Plain(site.serve()),
+            Some(tls) => Door::Tls(tls.clone(), site.serve_each_certificate(tls.clone())),
         };
         Ok(Worker { methods, members: shared.members.clone(), runtime, door, turns: Turns::default() })
     }
@@ -133,7 +139,9 @@ impl Worker {
             let (address, socket) = (socket.peer_addr()?, TcpStream::from_std(socket)?);
             match door {
                 Door::Plain(server) => _ = server.send(Connection::new(socket, address, None, members, place)).await,
-                Door::Tls(tls, server) => {
+                Door::Tls(tls, door) => {
+                    // In this order, an old certificate never passes a later one's door.
+                    let door = door.borrow().clone();
                     let (mut config, shown) = tls.accept_one();
                     config.alpn_protocols = vec![b"h2".to_vec()];
                     let handshake = pin!(TlsAcceptor::from(Arc::new(config)).accept(socket));
@@ -142,7 +150,9 @@ impl Worker {
                         .and_then(|stream| Ok((tls.credential(stream.get_ref().1).ok_or(Refusal::Role)?, stream)));
                     let (credential, stream) =
                         admitted.inspect_err(|error| audit::turned_away(&shown, address, error))?;
-                    _ = server.send(Connection::new(stream, address, Some(credential), members, place)).await;
+                    if let Some(server) = door.upgrade() {
+                        _ = server.send(Connection::new(stream, address, Some(credential), members, place)).await;
+                    }
                 }
             }
             std::io::Result::Ok(())
@@ -150,27 +160,56 @@ impl Worker {
     }
 }
 
-/// Serves the connections that are sent to the result.
-fn serve<T>(runtime: &Handle, routes: Routes, shared: &Shared) -> mpsc::Sender<Connection<T>>
-where
-    T: AsyncRead + AsyncWrite + AsRawFd + Unpin + Send + 'static,
-{
-    let (door, connections) = mpsc::channel(64);
-    let (room, mut stopping) = (shared.write_room.clone(), shared.stopping.clone());
-    let server = Server::builder()
-        .layer(MapRequestLayer::new(move |request| arriving::count(request, &room)))
-        .layer(MapResponseLayer::new(pieces::cut))
-        .max_concurrent_streams(STREAMS_PER_CONNECTION)
-        // An application that drops all its transactions at once is not an attacker.
-        .http2_max_pending_accept_reset_streams(Some(STREAMS_PER_CONNECTION as usize))
-        // Every transaction's stream is always read, so these only bound what is on its way. An echo waits behind that.
-        .initial_stream_window_size(256 << 10)
-        .initial_connection_window_size(8 << 20)
-        // Only to free the sockets of applications that have gone. It outlasts the longest lease.
-        .http2_keepalive_interval(Some(Duration::from_secs(60)))
-        .http2_keepalive_timeout(Some(Duration::from_millis(leasehold::limits::MAX_LEASE_MS.into())))
-        .add_routes(routes);
-    let connections = ReceiverStream::new(connections).map(Ok::<_, Infallible>);
-    runtime.spawn(server.serve_with_incoming_shutdown(connections, async move { _ = stopping.changed().await }));
-    door
+#[derive(Clone)]
+struct Site {
+    runtime: Handle,
+    routes: Routes,
+    room: Arc<Semaphore>,
+    stopping: watch::Receiver<()>,
+}
+
+impl Site {
+    /// Applications close a connection whose certificate is revoked. So after a renewal they are told to connect anew, and
+    /// only the calls that are open go on under the old one.
+    fn serve_each_certificate(self, tls: Tls) -> watch::Receiver<TlsDoor> {
+        let (mut shown, mut server) = (tls.own(), self.serve());
+        let (doors, door) = watch::channel(server.downgrade());
+        self.runtime.clone().spawn(async move {
+            loop {
+                tokio::time::sleep(BETWEEN_LOOKS_FOR_RENEWAL).await;
+                let earlier = std::mem::replace(&mut shown, tls.own());
+                if (&earlier.serial, earlier.expires) != (&shown.serial, shown.expires) {
+                    let outdated = std::mem::replace(&mut server, self.serve());
+                    doors.send_replace(server.downgrade());
+                    drop(outdated);
+                }
+            }
+        });
+        door
+    }
+
+    /// Serves the connections that are sent to the result. Once that is dropped, it tells them to go, as when stopping.
+    fn serve<T>(&self) -> mpsc::Sender<Connection<T>>
+    where
+        T: AsyncRead + AsyncWrite + AsRawFd + Unpin + Send + 'static,
+    {
+        let (door, connections) = mpsc::channel(64);
+        let Site { runtime, routes, room, mut stopping } = self.clone();
+        let server = Server::builder()
+            .layer(MapRequestLayer::new(move |request| arriving::count(request, &room)))
+            .layer(MapResponseLayer::new(pieces::cut))
+            .max_concurrent_streams(STREAMS_PER_CONNECTION)
+            // An application that drops all its transactions at once is not an attacker.
+            .http2_max_pending_accept_reset_streams(Some(STREAMS_PER_CONNECTION as usize))
+            // Every transaction's stream is always read, so these only bound what is on its way. An echo waits behind that.
+            .initial_stream_window_size(256 << 10)
+            .initial_connection_window_size(8 << 20)
+            // Only to free the sockets of applications that have gone. It outlasts the longest lease.
+            .http2_keepalive_interval(Some(Duration::from_secs(60)))
+            .http2_keepalive_timeout(Some(Duration::from_millis(leasehold::limits::MAX_LEASE_MS.into())))
+            .add_routes(routes);
+        let connections = ReceiverStream::new(connections).map(Ok::<_, Infallible>);
+        runtime.spawn(server.serve_with_incoming_shutdown(connections, async move { _ = stopping.changed().await }));
+        door
+    }
 }
