@@ -42,6 +42,12 @@ impl Reading {
             && (later.micros - self.micros <= REACH || is_steady)
     }
 
+    /// Whether the follower's clock must have jumped over that time, since too little passed between the two for it to get there.
+    fn skips(&self, later: &Reading, micros: i64) -> bool {
+        let passed = later.at.tick().saturating_sub(self.at.tick()) + 2 * REACH as u64;
+        later.steady_after < self.at && micros.abs_diff(self.micros).min(micros.abs_diff(later.micros)) > passed
+    }
+
     /// In microseconds on the wall, and in ticks.
     fn distance_to(&self, later: &Reading) -> (u128, u128) {
         (later.micros.abs_diff(self.micros).into(), (later.at.tick() - self.at.tick()).into())
@@ -99,7 +105,8 @@ impl Readings {
         let ((first, end), micros) = (self.span(last)?, moment.as_microsecond());
         let mut around = (self.0.array_windows())
             .filter(|[before, after]| before.at <= last && (before.micros..after.micros).contains(&micros));
-        let (once, again) = (around.next(), around.next_back());
+        let mut passings = around.clone().filter(|[before, after]| !before.skips(after, micros));
+        let (once, again) = (passings.next().or_else(|| around.next()), passings.next_back());
         if let Some(([once, _], [again, _])) = once.zip(again) {
             bail!(
                 "the follower's clock was set back over {moment}: give a timestamp, about {} for its first passing or {} for its last",
@@ -163,6 +170,16 @@ mod tests {
         assert!([99_000, 161_000].iter().all(|&outside| place(&away, &[], outside).unwrap_err().contains("it covers")));
         let set_back = [(100_000, 5_000), (110_000, 15_000), (104_000, 16_000), (120_000, 32_000)];
         assert!(place(&set_back, &[], 105_000).unwrap_err().contains("set back"));
+    }
+
+    #[test]
+    fn a_time_that_the_followers_clock_jumped_over_has_passed_only_once() {
+        let ahead = [(10_000, 10_000), (10_200, 10_200), (900_400, 10_400), (900_600, 10_600)];
+        let pairs = [&ahead[..], &[(10_800, 10_800), (60_000, 60_000)]].concat();
+        assert_eq!(place(&pairs, &[], 30_000), Ok(30_000));
+        // A new oracle cannot say how long the follower was away.
+        assert!(place(&pairs, &[10_300], 30_000).unwrap_err().contains("set back"));
+        assert!(place(&ahead, &[], 30_000).unwrap_err().contains("cannot be placed"));
     }
 
     #[test]

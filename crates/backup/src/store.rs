@@ -12,6 +12,9 @@ use std::os::unix::fs::{DirBuilderExt, FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+const RESERVE: &str = "reserve";
+const RESERVE_BYTES: usize = 256 << 10;
+
 /// As a user names it.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Location {
@@ -137,6 +140,21 @@ impl Store {
         match self {
             Store::Bucket(bucket) => bucket.create(name, bytes).await.context(name),
             _ => self.replace(name, bytes).await.map(|()| true),
+        }
+    }
+
+    /// Sets aside the room that it takes to drop a generation, unless that has been done. No file system can compress it.
+    pub async fn keep_reserve(&self) -> Result<()> {
+        if !self.names().await?.iter().any(|name| name == RESERVE) {
+            self.replace(RESERVE, rand::random_iter().take(RESERVE_BYTES).collect()).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn release_reserve(&self) -> Result<()> {
+        match self {
+            Store::Bucket(bucket) => bucket.delete(vec![RESERVE.into()]).await,
+            _ => self.remove(RESERVE).await,
         }
     }
 

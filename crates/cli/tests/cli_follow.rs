@@ -1,9 +1,9 @@
-//! A continuous backup that an earlier release began.
+//! A continuous backup that goes on from an awkward state.
 
 mod backup_support;
 mod cli_support;
 
-use backup_support::{bases, follow, local};
+use backup_support::{bases, follow, kept, local};
 use cli_support::{Site, Talk, eventually};
 use leasehold::{Cursor, Timestamp};
 use leasehold_backup::{Archive, Followed, Generation, Journal, Manifest, Position, Store, Synced};
@@ -44,4 +44,50 @@ fn a_backup_that_cannot_show_its_start_is_doubted_and_gets_a_new_base_at_once() 
     let _second = follow(&site, folder);
     eventually(|| bases(folder).len(), |&count| count == 2);
     eventually(|| site.run(&["restore", folder, "--check"]), |ran| ran.code == 0);
+}
+
+#[test]
+fn a_base_that_a_wrong_clock_has_dated_ahead_is_replaced_and_dropped_in_time() {
+    let site = Site::start(1, 1);
+    let (folder, runtime) = (&local(&site, "live"), tokio::runtime::Runtime::new().unwrap());
+    let mut first = Talk::start(site.command(&["backup", "--follow", folder, "--base-every", "1s"]));
+    first.line();
+    eventually(|| bases(folder).len(), |&count| count > 1);
+    first.process.kill();
+    let date_ahead = async {
+        let archive = Archive::find(Store::Folder(folder.into()), None).await?.unwrap();
+        let mut manifest = Manifest::read(&archive).await?.unwrap();
+        manifest.bases.iter_mut().for_each(|base| base.micros += 30 * 86_400_000_000);
+        manifest.publish(&archive).await
+    };
+    runtime.block_on(date_ahead).unwrap();
+
+    let last = *bases(folder).last().unwrap();
+    let _second = Talk::start(site.command(&["backup", "--follow", folder, "--retain", "1s"]));
+    eventually(|| bases(folder)[0], |&oldest| oldest > last);
+}
+
+#[cfg(target_os = "linux")]
+#[test]
+fn a_shorter_retention_frees_a_target_that_has_no_byte_left() {
+    let site = Site::start(1, 1);
+    let mut mount = std::process::Command::new("unshare");
+    let script = r#"mkdir -p "$0/live" && mount -t tmpfs -o size=16m tmpfs "$0" && echo "/proc/$$/root$0" && exec cat"#;
+    mount.args(["-rm", "sh", "-c", script, &local(&site, "disk")]);
+    let mut mount = Talk::start(mount);
+    let disk = mount.line();
+    let folder = &format!("{disk}/live");
+    let mut first = Talk::start(site.command(&["backup", "--follow", folder, "--base-every", "1s"]));
+    first.line();
+    eventually(|| bases(folder).len(), |&count| count > 3);
+    first.process.kill();
+    let (before, mut filler) = (bases(folder), std::fs::File::create(format!("{disk}/filler")).unwrap());
+    // What the kill has left would be room.
+    _ = std::fs::remove_file(format!("{folder}/manifest.next"));
+    std::io::copy(&mut std::io::repeat(1), &mut filler).unwrap_err();
+
+    let mut second = Talk::start(site.command(&["backup", "--follow", folder, "--retain=1s", "--base-every=1h"]));
+    assert!(second.line().starts_with("Following"));
+    kept(&site, folder, "seat");
+    assert!(!bases(folder).contains(&before[0]));
 }

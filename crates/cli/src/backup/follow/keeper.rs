@@ -89,6 +89,36 @@ impl Keeper {
         }
     }
 
+    /// Deletes what is no longer needed before anything is added, since the target may be full. The entries and the manifest
+    /// that must come first take the room of its reserve.
+    pub async fn make_room(&mut self) -> Result<()> {
+        let Writer { db, archive, .. } = self.writer.clone();
+        let (through, now) = (self.followed.cursor.complete_through(), jiff::Timestamp::now().as_microsecond());
+        let unneeded = self.schedule.unneeded(&self.bases, through, now);
+        let names = Outage::Wait.repeat(|| archive.store.names()).await?;
+        if let Some(oldest) = self.bases.get(unneeded).map(|it| it.generation)
+            && names.iter().any(|name| Generation::of(name).is_some_and(|it| it < oldest))
+        {
+            if let Some(checked) = self.check.join_next().await {
+                self.check.spawn(std::future::ready(Ok(checked??)));
+            }
+            if unneeded > 0 {
+                checks::prove(db, archive.clone(), oldest).await?;
+            }
+            Outage::Wait.repeat(|| archive.store.release_reserve()).await?;
+            self.append_nothing().await?;
+            self.bases.drain(..unneeded);
+            let manifest = Manifest { bases: self.bases.clone(), followed: Some(self.followed) };
+            Outage::Wait.repeat(|| manifest.advance(&archive)).await?;
+            self.append_nothing().await?;
+            delete_before(archive.store.clone(), oldest).await;
+        }
+        if let Err(error) = archive.store.keep_reserve().await {
+            output::note(format_args!("Cannot set room aside for a full disk: {}", output::message(&error)));
+        }
+        Ok(())
+    }
+
     /// Until the last cut has been listed.
     pub async fn run(mut self, mut cuts: UnboundedReceiver<Cut>, json: bool) -> Result<()> {
         if self.bases.last().is_none_or(|base| base.generation < self.followed.generation) {
@@ -153,7 +183,7 @@ impl Keeper {
             if !std::mem::replace(&mut has_said, true) {
                 output::line(report("Following the commits after a copy of", last.summary, json))?;
             }
-            let is_due = self.schedule.is_base_due(&last, now) || doubted == Some(last.generation);
+            let is_due = self.schedule.is_base_due(&last, through, now) || doubted == Some(last.generation);
             if last.generation == self.newest && is_due {
                 self.newest = self.newest.next();
                 _ = self.rolls.send(Journal::open(&self.writer.archive, &self.newest.changes(), Position::default())?);
@@ -176,11 +206,10 @@ impl Keeper {
                 undated.0.append(&mut cut.undated);
             }
             let Cut { cursor, next, .. } = cuts.last_mut().expect("none is empty");
-            let (start, cursor) = (self.followed.cursor, *cursor);
+            let cursor = *cursor;
             // It shows where the commits begin, also once the generation before has been deleted.
             if self.followed.end == Position::default() {
-                let (parts, readings, undated) = Default::default();
-                self.append(Synced { parts, readings, cursor: start, is_last: false, undated }).await?;
+                self.append_nothing().await?;
             }
             self.append(Synced { parts, readings, cursor, is_last: next.is_some(), undated }).await?;
             if let Some(next) = next.take() {
@@ -190,6 +219,11 @@ impl Keeper {
             }
         }
         Ok(())
+    }
+
+    async fn append_nothing(&mut self) -> Result<()> {
+        let (parts, readings, undated) = Default::default();
+        self.append(Synced { parts, readings, cursor: self.followed.cursor, is_last: false, undated }).await
     }
 
     async fn append(&mut self, synced: Synced) -> Result<()> {
@@ -218,20 +252,26 @@ async fn delete_before(store: Store, oldest: Generation) {
     }
 }
 
-fn age(base: &Kept, now: i64) -> Duration {
-    Duration::from_micros((now - base.micros).max(0) as u64)
+/// By the cluster's clock, up to the last commit.
+fn span(base: &Kept, through: Timestamp) -> Duration {
+    Duration::from_micros(through.tick().saturating_sub(base.summary.timestamp.tick()))
+}
+
+/// By this machine's clock, unless that was or is so wrong that the base seems to be from the future.
+fn age(base: &Kept, through: Timestamp, now: i64) -> Duration {
+    u64::try_from(now - base.micros).map_or(span(base, through), Duration::from_micros)
 }
 
 impl Schedule {
-    fn is_base_due(&self, last: &Kept, now: i64) -> bool {
-        self.base_every.or(self.retain.map(|retain| retain.min(DAY))).is_some_and(|every| age(last, now) >= every)
+    fn is_base_due(&self, last: &Kept, through: Timestamp, now: i64) -> bool {
+        let every = self.base_every.or(self.retain.map(|retain| retain.min(DAY)));
+        every.is_some_and(|every| age(last, through, now) >= every)
     }
 
     /// How many of the first bases a later one makes up for. That must be old enough by this machine's clock, and lie far
     /// enough before the last commit by the cluster's, since either can jump.
     fn unneeded(&self, bases: &[Kept], through: Timestamp, now: i64) -> usize {
-        let span = |base: &Kept| Duration::from_micros(through.tick().saturating_sub(base.summary.timestamp.tick()));
-        let is_old = |base: &Kept| self.retain.is_some_and(|retain| age(base, now).min(span(base)) > retain);
+        let is_old = |base: &Kept| self.retain.is_some_and(|it| age(base, through, now).min(span(base, through)) > it);
         bases.iter().rposition(is_old).unwrap_or(0)
     }
 }

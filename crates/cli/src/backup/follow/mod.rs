@@ -120,7 +120,8 @@ async fn follow(
 
     let ((cuts, to_list), (rolls, next_journals)) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
     let cutter = Cutter::new(opened.journal.clone(), opened.followed.cursor, cuts);
-    let keeper = Keeper::new(db, opened, watch.consumer(), place, settings, rolls);
+    let mut keeper = Keeper::new(db, opened, watch.consumer(), place, settings, rolls);
+    keeper.make_room().await?;
     tokio::try_join!(cutter.run(db, watch, next_journals, stop.subscribe()), keeper.run(to_list, json)).map(drop)
 }
 
