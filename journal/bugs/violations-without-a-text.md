@@ -48,3 +48,17 @@ The audit asks for a moment without any lock, which is more than P4 promises. It
 Shards are listed in order, and the twentieth lock was on shard 156 of 1,002. That suggests about 115 locks, where 247 would have put 43 on those shards. Locks come in bunches, but by a rough estimate chance explains that only once in a hundred.
 So the other 227 cannot all be shown to be locks, and the rows are gone. No node logged an error or damage, and no sampled node committed in the minute before the opening balances were read.
 The later night on 1,005 nodes passed its audit.
+
+## Nine more nights, on 0.5.0
+
+Each offered 20,000 transactions a second for 40 s, to nodes and eight coordinators that shared four busy cores and carried about a quarter of that at best. The rows would have been kept after any violation.
+In all but the first, a proxy held up the requests of three connections in ten, by a delay that grew to between 15 and 32 s, and every node was killed and started 2 s later. They had no TLS.
+
+| Nodes | Shards | History | Nights | Violations |
+|---|---|---|---|---|
+| 3 | 24 | 10 minutes | 4 | None |
+| 4 | 60 | 20 s | 3 | None |
+| 3 | 3 | 10 minutes | 2 | None |
+
+They audited 2.4 million rows, and settled 47,402 commits whose outcome was unknown. Four nights lost leases, which `--outside-faults` allows, and the delays were longer than a lease.
+No night left a lock either, so these neither explain the 227 nor point to a wrong row. Only another night on a thousand nodes can settle it.
