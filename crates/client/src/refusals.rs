@@ -50,7 +50,7 @@ impl Client {
     }
 
     fn report(&self, why: &str) -> Option<JoinHandle<()>> {
-        let permit = self.reports().0.clone().try_acquire_owned().ok().filter(|_| self.map().has(8))?;
+        let permit = self.reports().0.clone().try_acquire_owned().ok()?;
         // Without limits it neither refuses this call, nor reports its refusal.
         let (client, request) = (self.limited_to(&Arc::default()), Request::Refused(New(why.into())));
         Some(self.pool().drivers[0].threads.work.spawn(async move {

@@ -31,8 +31,8 @@ pub struct Session {
     name: String,
     recorder: Arc<Recorder>,
     count: AtomicU64,
-    /// Times of day are promised only once the cluster has format 8.
-    dated_from: Option<Micros>,
+    /// The cluster may be no older, so no earlier time of day is asked for.
+    began: Micros,
 }
 
 /// When a transaction takes its start timestamp, and whether that may move.
@@ -84,8 +84,7 @@ enum Past {
 
 impl Session {
     pub fn new(db: Client, name: &str, recorder: Arc<Recorder>) -> Self {
-        let dated_from = db.map().has(8).then(now);
-        Self { db, name: name.to_owned(), recorder, count: AtomicU64::new(0), dated_from }
+        Self { db, name: name.to_owned(), recorder, count: AtomicU64::new(0), began: now() }
     }
 
     pub fn db(&self) -> &Client {
@@ -213,9 +212,7 @@ impl Session {
     }
 
     pub async fn snapshot_from(&self, ago: Duration) -> Result<Option<Recorded<'_>>> {
-        let Some(time) = self.dated_from.map(|from| from.max(now() - ago.as_micros() as Micros)) else {
-            return Ok(None);
-        };
+        let time = self.began.max(now() - ago.as_micros() as Micros);
         self.open(Some(Past::Time(time)), self.db.snapshot_at(std::time::UNIX_EPOCH + Duration::from_micros(time)))
             .await
     }

@@ -237,7 +237,7 @@ impl Run {
             }
         };
         // A restore leaps much further, and changes the map.
-        let (last, is_restored) = (Timestamp(1 << 53), self.world.map.has(8) && self.mix.keys.len() % 2 == 1);
+        let (last, is_restored) = (Timestamp(1 << 53), self.mix.keys.len() % 2 == 1);
         let restore = Command::Restored(format::New(restore::ForeignBackup { last, is_whole: false }));
         let request = if is_restored { Request::Command(restore.into()) } else { Request::SkipPast(last) };
         ask(self, Op::Raw { group: META, layout: 0, request });

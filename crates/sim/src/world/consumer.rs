@@ -82,7 +82,7 @@ pub(super) struct Consumer {
 impl World {
     pub fn subscribe(&mut self, habits: Habits, after: Timestamp) {
         let (Habits { range, part, name, .. }, index) = (habits.clone(), self.consumers.len());
-        let program = format::Since(name.clone().filter(|_| self.map.has(8)).unwrap_or_default());
+        let program = format::Since(name.clone().unwrap_or_default());
         let who = Subscriber {
             named: name.is_some(),
             name: name.unwrap_or(format!("watch-{index}")),
