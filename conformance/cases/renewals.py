@@ -82,7 +82,7 @@ def a_gateways_old_certificate_can_be_revoked_once_the_transactions_from_before_
     gateway.process.send_signal(signal.SIGHUP)
     eventually(lambda: app.get("seat") is None and way.accepted > dials)
     assert before.commit()
-    eventually(lambda: app.get("seat") is None and way.ended >= dials)
+    eventually(lambda: app.get("seat") is None and way.accepted - way.ended <= dials <= way.ended)
 
     with app.transaction() as after:
         after.lock(["after"])

@@ -7,7 +7,9 @@ An operator renewed a gateway's certificate, let every transaction end, and revo
 **Cause.** The gateway showed the new certificate only on new connections, and clients dial again only when their own files change. They close a connection whose certificate is revoked.
 
 **Fix.** Each of a gateway's threads has one gRPC server for each certificate. At a renewal it starts the next, and ends the last as it does at SIGTERM: HTTP/2's GOAWAY, while open calls go on without a time limit.
-The clients already follow that. A new list or authority alone moves nobody.
+A new list or authority alone moves nobody.
+
+The test then failed in Java, whose channel had dialled again by itself, and was still closed for the first certificate that it had met. New calls now leave a channel that has met two.
 
 **Cost.** Every application connects again within a second of the gateway's reload. A handshake that is under way at that moment is closed, and the client repeats it.
 

@@ -161,6 +161,11 @@ final class Connection {
         channel.shutdownNow();
     }
 
+    /** Its channel has dialled again and met another certificate. To revoke the first would close it all the same. */
+    boolean hasChangedPeer() {
+        return peers.size() > 1;
+    }
+
     void closeIfRevoked() {
         if (peers.stream().anyMatch(endpoint.tls::isRevoked)) close();
     }

@@ -110,7 +110,7 @@ final class Pool {
                 retire(one);
                 continue;
             }
-            one.isStale |= isOutdated;
+            one.isStale |= isOutdated || one.hasChangedPeer();
             boolean isFree = !one.isStale && one.users.get() <= CROWD;
             if (one.isReady()) {
                 if (isFree) {
