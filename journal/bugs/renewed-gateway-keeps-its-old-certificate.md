@@ -10,7 +10,8 @@ An operator renewed a gateway's certificate, let every transaction end, and revo
 A new list or authority alone moves nobody.
 
 The test then failed in Java, whose channel had dialled again by itself, and was still closed for the first certificate that it had met. New calls now leave a channel that has met two.
+A first version closed any handshake that was under way at the renewal. That failed a call in one run of six, since a client that one thread has sent away dials the next at just that moment.
 
-**Cost.** Every application connects again within a second of the gateway's reload. A handshake that is under way at that moment is closed, and the client repeats it.
+**Cost.** Every application connects again within a second of the gateway's reload.
 
 **Test.** `a_gateways_old_certificate_can_be_revoked_once_the_transactions_from_before_its_renewal_have_ended`, in the conformance suite. That had renewed only the application's certificate.

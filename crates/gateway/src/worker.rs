@@ -4,6 +4,7 @@ use crate::api::DESCRIPTORS;
 use crate::arriving;
 use crate::connection::Connection;
 use crate::group::Members;
+use crate::locked;
 use crate::metrics::Metrics;
 use crate::multiplex::Batches;
 use crate::pieces;
@@ -12,15 +13,15 @@ use crate::succession::Successors;
 use crate::turns::Turns;
 use anyhow::Result;
 use leasehold::{ClientBuilder, WatchMemory};
-use leasehold_net::Tls;
+use leasehold_net::{Credential, Tls};
 use leasehold_proto::wire::Refusal;
 use leasehold_service::audit;
 use opentelemetry_sdk::trace::SdkTracer;
 use std::convert::Infallible;
 use std::os::fd::AsRawFd;
 use std::pin::pin;
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
@@ -52,11 +53,42 @@ pub struct Worker {
 #[derive(Clone)]
 enum Door {
     Plain(mpsc::Sender<Connection<TcpStream>>),
-    Tls(Tls, watch::Receiver<TlsDoor>),
+    Tls(Arc<TlsDoor>),
 }
 
-/// For one certificate of the gateway's. It closes when that is replaced.
-type TlsDoor = mpsc::WeakSender<Connection<tokio_rustls::server::TlsStream<TcpStream>>>;
+type TlsServer = mpsc::Sender<Connection<tokio_rustls::server::TlsStream<TcpStream>>>;
+
+/// Applications close a connection whose certificate is revoked. So each of the gateway's certificates has a server of its
+/// own, and after a renewal only the calls that are open go on under the old one.
+struct TlsDoor {
+    tls: Tls,
+    site: Site,
+    current: Mutex<(Arc<Credential>, TlsServer)>,
+}
+
+impl TlsDoor {
+    fn open(tls: Tls, site: Site) -> Arc<TlsDoor> {
+        let door = Arc::new(TlsDoor { current: Mutex::new((tls.own(), site.serve())), tls, site });
+        let watched = door.clone();
+        door.site.runtime.spawn(async move {
+            loop {
+                tokio::time::sleep(BETWEEN_LOOKS_FOR_RENEWAL).await;
+                watched.server_for(&watched.tls.own());
+            }
+        });
+        door
+    }
+
+    /// A certificate that has been replaced during its handshake gets one that ends at once.
+    fn server_for(&self, shown: &Credential) -> TlsServer {
+        let (own, mut current) = (self.tls.own(), locked(&self.current));
+        let is_own = |other: &Credential| (&other.serial, other.expires) == (&own.serial, own.expires);
+        if !is_own(&current.0) {
+            *current = (own.clone(), self.site.serve());
+        }
+        if is_own(shown) { current.1.clone() } else { self.site.serve() }
+    }
+}
 
 /// What the workers have in common.
 pub struct Shared {
@@ -97,7 +129,7 @@ impl Worker {
         let site = Site { runtime: runtime.clone(), routes, room, stopping };
         let door = match &shared.tls {
             None => Door::Plain(site.serve()),
-            Some(tls) => Door::Tls(tls.clone(), site.serve_each_certificate(tls.clone())),
+            Some(tls) => Door::Tls(TlsDoor::open(tls.clone(), site)),
         };
         Ok(Worker { methods, members: shared.members.clone(), runtime, door, turns: Turns::default() })
     }
@@ -139,9 +171,9 @@ impl Worker {
             let (address, socket) = (socket.peer_addr()?, TcpStream::from_std(socket)?);
             match door {
                 Door::Plain(server) => _ = server.send(Connection::new(socket, address, None, members, place)).await,
-                Door::Tls(tls, door) => {
-                    // In this order, an old certificate never passes a later one's door.
-                    let door = door.borrow().clone();
+                Door::Tls(door) => {
+                    // In this order, an old certificate never passes for a later one.
+                    let (tls, own) = (&door.tls, door.tls.own());
                     let (mut config, shown) = tls.accept_one();
                     config.alpn_protocols = vec![b"h2".to_vec()];
                     let handshake = pin!(TlsAcceptor::from(Arc::new(config)).accept(socket));
@@ -150,9 +182,8 @@ impl Worker {
                         .and_then(|stream| Ok((tls.credential(stream.get_ref().1).ok_or(Refusal::Role)?, stream)));
                     let (credential, stream) =
                         admitted.inspect_err(|error| audit::turned_away(&shown, address, error))?;
-                    if let Some(server) = door.upgrade() {
-                        _ = server.send(Connection::new(stream, address, Some(credential), members, place)).await;
-                    }
+                    let connection = Connection::new(stream, address, Some(credential), members, place);
+                    _ = door.server_for(&own).send(connection).await;
                 }
             }
             std::io::Result::Ok(())
@@ -169,25 +200,6 @@ struct Site {
 }
 
 impl Site {
-    /// Applications close a connection whose certificate is revoked. So after a renewal they are told to connect anew, and
-    /// only the calls that are open go on under the old one.
-    fn serve_each_certificate(self, tls: Tls) -> watch::Receiver<TlsDoor> {
-        let (mut shown, mut server) = (tls.own(), self.serve());
-        let (doors, door) = watch::channel(server.downgrade());
-        self.runtime.clone().spawn(async move {
-            loop {
-                tokio::time::sleep(BETWEEN_LOOKS_FOR_RENEWAL).await;
-                let earlier = std::mem::replace(&mut shown, tls.own());
-                if (&earlier.serial, earlier.expires) != (&shown.serial, shown.expires) {
-                    let outdated = std::mem::replace(&mut server, self.serve());
-                    doors.send_replace(server.downgrade());
-                    drop(outdated);
-                }
-            }
-        });
-        door
-    }
-
     /// Serves the connections that are sent to the result. Once that is dropped, it tells them to go, as when stopping.
     fn serve<T>(&self) -> mpsc::Sender<Connection<T>>
     where
