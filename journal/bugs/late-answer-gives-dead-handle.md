@@ -12,8 +12,9 @@
 
 **Tests.** `holds.a_late_answer_vouches_for_no_hold_that_has_run_out`, and Rust's `an_extension_does_not_count_the_time_that_its_answer_took`.
 
-## What is open
+## A ttl under a second
 
-The coordinator starts a late ttl again only once it has lost a second. So in Rust a ttl of 0.3 s can run out in an answer that takes 0.8 s. Clients of a gateway have no such floor.
+The coordinator started a late ttl again only once it had lost a second, so in Rust a ttl of 0.3 s could run out in an answer that took 0.8 s.
+It now does so once half the ttl may have gone, if that is less, and fails if the answer to that leaves nothing. A detach whose ttl is shorter than a round trip therefore fails.
 
-The fix is to lower it to the ttl, in `Detaching::finish`. That has not been tried: the seeds and `chaos` detach for 1 to 200 ms, so their judges would have to accept that such a detach fails with no fault.
+The fear was that the judges of the seeds and `chaos`, which detach for 1 to 200 ms, would have to change. Neither did. The test is `a_detach_whose_ttl_is_under_a_second_gives_no_handle_that_has_run_out`.

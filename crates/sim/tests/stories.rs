@@ -193,9 +193,7 @@ fn starved_nodes_hand_a_row_on_within_two_seconds_of_the_lease() {
     assert!(told.contains("bob: holds"), "the handoff is late");
 }
 
-/// An open bug: journal/bugs/late-answer-gives-dead-handle.md.
 #[test]
-#[should_panic(expected = "the handle is dead")]
 fn a_detach_whose_ttl_is_under_a_second_gives_no_handle_that_has_run_out() {
     let is_detached = |late| {
         let script = format!(

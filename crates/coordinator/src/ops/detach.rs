@@ -138,11 +138,13 @@ impl Detaching {
 
     pub fn advance(&mut self, txn: &mut Transaction, world: &mut World) -> Advance<HoldHandle> {
         if let Stage::Restarting(restart) = &mut self.stage {
-            return match restart.advance(txn, world) {
-                Ok(Progress::Until(at)) => Ok(Progress::Until(at)),
-                Ok(Progress::Done(_)) => Ok(self.let_go(txn, world)),
-                Err(why) => Err(Error::Unavailable(format!("the detach was answered too late for its ttl: {why}"))),
+            let why = match restart.advance(txn, world) {
+                Ok(Progress::Until(at)) => return Ok(Progress::Until(at)),
+                Ok(Progress::Done(1..)) => return Ok(self.let_go(txn, world)),
+                Ok(Progress::Done(0)) => "it may have run out".into(),
+                Err(why) => why.to_string(),
             };
+            return Err(Error::Unavailable(format!("the detach was answered too late for its ttl: {why}")));
         }
         let (id, all_parts) = (txn.identity().txn, self.saved.len().div_ceil(CHUNK_BYTES));
         let handed_back =
@@ -251,8 +253,9 @@ impl Detaching {
     /// The restart counts from a reading of the shard's, so a coordinator whose own is wrong gains no time.
     fn finish(&mut self, txn: &mut Transaction, world: &mut World) -> Advance<HoldHandle> {
         let handle = self.handle(txn, world);
-        let is_late = world.router.reading(handle.primary).clock > self.reading + MOST_LOST_MS;
-        let was_held_up = world.now() - self.sent_at > MOST_LOST_MS * MS;
+        let most_lost_ms = MOST_LOST_MS.min(u64::from(self.ttl_ms) / 2);
+        let is_late = world.router.reading(handle.primary).clock > self.reading + most_lost_ms;
+        let was_held_up = world.now() - self.sent_at > most_lost_ms * MS;
         if !(is_late || was_held_up) {
             return Ok(self.let_go(txn, world));
         }
