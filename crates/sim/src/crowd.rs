@@ -116,6 +116,12 @@ impl Crowd {
         (0..count).for_each(|_| self.begin(value.clone()));
     }
 
+    /// One arrives at each coordinator.
+    pub fn call_from_each(&mut self, bytes: usize) {
+        let value = Value::from(vec![b'.'; bytes]);
+        self.world.apps().for_each(|app| self.begin_at(app, value.clone()));
+    }
+
     /// As [`Crowd::run`], while the first leader stands still.
     pub fn run_paused(&mut self, ms: u64, per_sec: u64, bytes: usize) -> Figures {
         let pause = Fault::Pause { host: Host::Node(self.leader), suspend: false };
@@ -183,6 +189,15 @@ impl Crowd {
         self.world.delay_link(Host::Node(self.leader), Host::Node(self.first[1]), ms * MS);
     }
 
+    /// So do the coordinators' with every node.
+    pub fn delay_coordinators(&mut self, ms: u64) {
+        for (app, node) in
+            self.world.apps().flat_map(|app| self.world.nodes().map(move |node| (app, node))).collect::<Vec<_>>()
+        {
+            self.world.delay_link(Host::App(app), Host::Node(node), ms * MS);
+        }
+    }
+
     /// The processes of the shard's nodes are killed, and started so much later.
     pub fn restart_shard(&mut self, after_ms: u64) {
         let kills = Vec::from_iter(self.first.iter().map(|&node| Fault::Crash { node, power: false, damage: None }));
@@ -230,6 +245,10 @@ impl Crowd {
 
     fn begin(&mut self, value: Value) {
         let app = self.world.rng.random_range(self.world.apps());
+        self.begin_at(app, value);
+    }
+
+    fn begin_at(&mut self, app: usize, value: Value) {
         let txn = self.world.begin(app, Options::default());
         let (key, wait) = if self.shares_a_row { ("hot".into(), self.wait_ms * MS) } else { (format!("k{txn}"), 0) };
         let key = Key::from(key);

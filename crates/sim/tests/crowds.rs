@@ -283,6 +283,9 @@ fn a_starved_last_follower_relays_nothing() {
     crowd.limit(Capacity { packets: 7_000, ..AMPLE });
     assert!(crowd.run(2_000, 1_000, 100).relayed > 100);
     crowd.steal([0, 50, 0]);
-    let (during, after) = (crowd.run(2_000, 1_000, 100), crowd.run(2_000, 1_000, 100));
-    assert_eq!((during.refused, after.refused, after.relayed), (0, 0, 0), "{during:?} {after:?}");
+    let first = crowd.run(1_400, 1_000, 100);
+    // A coordinator hears of its new way only in an answer, so each must have called.
+    crowd.call_from_each(100);
+    let (then, after) = (crowd.run(600, 1_000, 100), crowd.run(2_000, 1_000, 100));
+    assert_eq!((first.refused + then.refused, after.refused, after.relayed), (0, 0, 0), "{first:?} {then:?} {after:?}");
 }

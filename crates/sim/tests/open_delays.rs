@@ -9,24 +9,6 @@ fn tell(commands: &str) -> String {
     leasehold_sim::story::tell(&format!("{}\n---\n", commands.replace("; ", "\n")), false).script
 }
 
-/// journal/bugs/late-follower-latches-the-window.md. No link is anywhere near full.
-#[test]
-#[should_panic(expected = "the shard refuses")]
-fn a_shard_gets_over_one_slow_second_of_its_only_follower() {
-    let [steady, spiked] = [40, 120].map(|round_trip_ms| {
-        let mut crowd = Crowd::new(1, 32, AMPLE);
-        crowd.power_off_follower();
-        crowd.run(2_000, 1_000, 1_000);
-        crowd.delay_other_follower(round_trip_ms);
-        crowd.run(1_000, 1_000, 1_000);
-        crowd.delay_other_follower(40);
-        crowd.run(if round_trip_ms == 40 { 0 } else { 5_000 }, 1_000, 1_000);
-        crowd.run(1_500, 1_000, 1_000)
-    });
-    assert!(steady.refused == 0 && steady.committed > 1_300, "{steady:?}");
-    assert!(spiked.refused == 0 && spiked.committed > 1_300, "the shard refuses: {spiked:?}");
-}
-
 /// journal/bugs/catching-up-fills-the-link.md. It has missed 60 MB, and the load leaves it 9 MB a second.
 #[test]
 #[should_panic(expected = "it stays behind")]

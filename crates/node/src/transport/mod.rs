@@ -33,6 +33,7 @@ use leasehold_proto::{Bytes, ClusterMap, Issued, NodeId};
 use links::{Links, Stamps};
 use message::{Body, Part, PeerMessage, RelayHeader};
 use meter::Meter;
+use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 use trials::Trials;
 
@@ -84,6 +85,7 @@ pub(super) struct Transport {
     /// When the last message came from any peer.
     pub heard_at: u64,
     trials: Trials,
+    log_bytes: FxHashMap<NodeId, u64>,
     start: u64,
     own: u8,
     /// By [`PeerMessage::reactor`].
@@ -93,14 +95,26 @@ pub(super) struct Transport {
 impl Transport {
     /// `start` is drawn anew at each start of the node.
     pub fn new(start: u64, reactor: usize) -> Transport {
-        let (meter, distances, trials) = Default::default();
-        Transport { meter, distances, heard_at: 0, trials, start, own: reactor as u8, channels: BTreeMap::new() }
+        let (meter, distances, trials, log_bytes, channels) = Default::default();
+        Transport { meter, distances, heard_at: 0, trials, log_bytes, start, own: reactor as u8, channels }
     }
 
     /// Also through `helpers` if the link is down. An `urgent` part cannot wait to find that out, and goes through them
     /// at the least doubt.
     pub fn send(&mut self, now: u64, to: NodeId, part: Part, urgent: bool, helpers: impl Iterator<Item = NodeId>) {
+        self.count_log(to, pieces::bytes_of(&part));
         self.channel(self.own).send(now, to, part, urgent, helpers);
+    }
+
+    /// The bytes of entries that have been sent to the peer or have come from it, so far.
+    pub fn log_bytes(&self, peer: NodeId) -> u64 {
+        self.log_bytes.get(&peer).copied().unwrap_or(0)
+    }
+
+    fn count_log(&mut self, peer: NodeId, bytes: usize) {
+        if bytes > 0 {
+            *self.log_bytes.entry(peer).or_default() += bytes as u64;
+        }
     }
 
     /// Whether this round has a message for `to` on the lane of work.
@@ -128,6 +142,7 @@ impl Transport {
     /// On the reactor that takes its parts, whose answers then echo it and go back the same way. Returns the longest that
     /// it can have been on its way, if that is known.
     pub fn accept(&mut self, now: u64, delivery: &Delivery) -> Option<u64> {
+        self.count_log(delivery.from, delivery.parts.iter().map(pieces::bytes_of).sum());
         let (Some(stamps), links) = (delivery.stamps, &mut self.channel(self.own).links) else { return Some(0) };
         links.delivered(now, delivery.from, stamps, delivery.helper);
         links.age(now, stamps)
@@ -177,6 +192,12 @@ impl Transport {
         took.saturating_sub(self.distances.of(peer))
     }
 
+    /// Of the latest round trips with the other peers that it is talking to, without their distances.
+    pub fn quickest_besides(&self, now: u64, peer: NodeId) -> Option<u64> {
+        let others = self.channels.get(&self.own)?.links.answering(now).filter(|&other| other != peer);
+        others.map(|other| self.last_round_trip(other)).min()
+    }
+
     /// Whether the link has just met such a demand. If not, it is tried.
     pub fn passes_trial(&mut self, now: u64, peer: NodeId, demand: Demand) -> bool {
         let step = self.trials.ask(now, self.own, peer, demand);
@@ -199,6 +220,7 @@ impl Transport {
 
     pub fn follow_map(&mut self, map: &ClusterMap) {
         self.distances.follow_map(map);
+        self.log_bytes.retain(|&id, _| map.node(id).is_some());
         for Channel { links, outgoing, incoming, .. } in self.channels.values_mut() {
             links.retain(|id| map.node(id).is_some());
             outgoing.retain(|&id, _| map.node(id).is_some());

@@ -43,7 +43,7 @@ pub struct Outgoing {
     large_at: u64,
 }
 
-fn bytes_of(part: &Part) -> usize {
+pub fn bytes_of(part: &Part) -> usize {
     let Part::Replica { body: Body::Append { entries, .. }, .. } = part else { return 0 };
     entries.iter().map(|entry| entry.data.len()).sum()
 }

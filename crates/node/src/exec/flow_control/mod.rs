@@ -4,8 +4,10 @@
 //! |---|---|
 //! | [`spread`] | Which replica each coordinator should send its calls to |
 //! | [`window`] | How much each may have on the way, while the link is full |
+//! | [`dip`] | Whether the link is full, or a follower only late |
 //! | [`open_calls`] | Which calls were lost, and need repeating |
 
+mod dip;
 mod open_calls;
 mod spread;
 mod window;
@@ -45,6 +47,8 @@ pub struct FlowControl {
     cause: (Overload, u64),
     backlog_until: u64,
     next_period: u64,
+    /// The bytes of all groups' entries that had passed between this node and its followers when the last period ended.
+    logged: Option<u64>,
     /// Those that have called since the last census, and how many that found.
     callers: FxHashSet<Caller>,
     counted: usize,
@@ -173,9 +177,14 @@ impl FlowControl {
         let is_bulky = io.reservations.is_in_use(io.now);
         let is_watchful = self.window.is_watchful() || is_bulky;
         self.window.has_starved_followers = raft.has_only_starved_followers(io.now);
-        self.window.adjust(io.now, self.coordinators());
+        let logged = raft.voting_followers().map(|it| io.transport.log_bytes(it.id)).sum::<u64>();
+        let before = self.logged.replace(logged).unwrap_or(logged);
+        self.window.adjust(io.now, self.coordinators(), logged.saturating_sub(before), raft.lag(io));
+        // A last follower may itself be late. A queue on this node's link delays its other peers too.
+        let (on_link, only) = (self.window.queue_delay(), raft.last_follower(io.now));
+        let is_shared = |only| io.transport.quickest_besides(io.now, only).is_some_and(|took| took >= on_link / 2);
         // Followers spare a link packets, but no bytes.
-        let delay = io.admission.delay().max(if is_bulky { 0 } else { self.window.queue_delay() });
+        let delay = io.admission.delay().max(if !is_bulky && only.is_none_or(is_shared) { on_link } else { 0 });
         let followers: Vec<_> = raft.voting_followers().map(|follower| follower.id).collect();
         self.spread.seat(io.id, &followers);
         if io.tuning.shuffles_coordinators && io.rng.random_ratio(1, 10) {
@@ -206,7 +215,10 @@ impl FlowControl {
         let was_in_use = self.spread.is_in_use();
         self.spread.adjust(io.now, delay, self.coordinators(), condition);
         for to in followers.into_iter().filter(|_| is_watchful || was_in_use) {
-            let (ways, window, coordinators) = (self.spread.ways, self.window.legacy(), self.coordinators() as u32);
+            // A last follower would lead across the same link, and has seen no load to compare a dip with.
+            let window =
+                self.window.legacy().filter(|_| self.window.is_proven() || raft.last_follower(io.now).is_none());
+            let (ways, coordinators) = (self.spread.ways, self.coordinators() as u32);
             raft.send(to, Body::Ways { ways, window, coordinators, sent_at: io.now });
         }
     }
