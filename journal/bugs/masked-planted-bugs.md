@@ -38,3 +38,21 @@ A test counts only if it passes with the bug off.
 |---|---|
 | `listing` 25 without packed rows, on 117d19a9 | Replayed there. A replica was back for 1.3 s while the meta group was down, and was still ignored when another stopped. Cancelling at the holder has fixed that case, and `bond_ends_only_at_the_meta_group` undoes the fix |
 | `sick` 91002330 and 93002153 | They run again, in `sick_nodes_break_no_promise` |
+
+## As format 9 began
+
+All 529 ran at 894c1067. 516 were caught by the test that had caught them before, and three by another. Four more are caught again now:
+
+| Planted bug | Why its story passed | Now |
+|---|---|---|
+| `silence_is_stale`, `silence_predates_the_start` | The bond was made too early, but its leader stayed in office for longer than the story watched | They watch for 4 s, not 1 |
+| `starved_node_gets_its_group_back` | The ranking by share has a check of its own | A story in which the zone would bring the group back |
+| `sealed_reads_lost` | Its story's commit is refused either way | `p3_a_row_stays_guarded_through_a_second_detach` catches it |
+
+**Six are open.** Their own tests pass with the bug, and I did not search the other tests or the seeds.
+
+| Planted bug | Probably hidden by |
+|---|---|
+| `given_up_leader_is_not_told`, `fence_is_noted_once`, `given_up_oracle_is_advanced`, `operators_clock_dates_a_repair` | Their tests also ran in format 7, whose map lists no recovery. From format 8 on [that list](../listed-recoveries.md) stops the same disks. So this code needs either a scene that the list misses, or to be deleted |
+| `finalize_waits_for_no_peer` | It guards against copies from before format 8, which its test no longer makes |
+| `cut_zone_counts_as_congested` | In 32 variants of its story, no cut passed for congestion. That may be since [the distance counts once](seeds-that-fail.md#fixed) |

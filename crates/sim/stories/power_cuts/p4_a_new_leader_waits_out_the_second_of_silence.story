@@ -8,6 +8,6 @@ advance 600ms
 kill seat1
 heal seat3
 advance 1s
-watch seat for 1s gaps under 200ms
+watch seat for 4s gaps under 200ms
 ---
 seat: leaderless for under 200ms
