@@ -68,11 +68,12 @@ pub struct Tls {
 
 struct State {
     loaded: Arc<Loaded>,
-    /// The certificates that others have shown. Their connections share one credential.
-    seen: HashMap<Chain, Seen>,
+    /// The certificates that others have shown, by their chains' bytes. Their connections share one credential.
+    seen: HashMap<Vec<u8>, Seen>,
 }
 
 struct Seen {
+    chain: Chain,
     credential: Arc<Credential>,
     /// The log has said that it expires soon.
     reported: bool,
@@ -165,7 +166,7 @@ impl Tls {
             let mut state = self.state.lock();
             state.loaded = loaded.clone();
             state.seen.retain(|_, seen| Arc::strong_count(&seen.credential) > 1);
-            state.seen.iter().map(|(chain, seen)| (chain.clone(), seen.credential.clone())).collect()
+            state.seen.values().map(|seen| (seen.chain.clone(), seen.credential.clone())).collect()
         };
         seen.iter().for_each(|(chain, credential)| loaded.review(chain, credential));
         Ok(true)
@@ -201,16 +202,17 @@ impl Tls {
     /// That of the other side of a connection whose handshake is complete, if it has one that is still accepted.
     pub fn credential(&self, connection: &CommonState) -> Option<Arc<Credential>> {
         let (chain, state) = (connection.peer_certificates()?, &mut *self.state.lock());
-        if !state.seen.contains_key(chain) {
+        let bytes = Vec::from_iter(chain.iter().map(|it| &it[..])).concat();
+        if !state.seen.contains_key(&bytes) {
             let credential = Arc::new(Credential::read(chain.first()?).ok()?);
             // The handshake may have begun under older files.
             state.loaded.review(chain, &credential);
             state.seen.retain(|_, seen| {
                 Arc::strong_count(&seen.credential) > 1 || seen.credential.expires > SystemTime::now()
             });
-            state.seen.insert(chain.to_vec(), Seen { credential, reported: false });
+            state.seen.insert(bytes.clone(), Seen { chain: chain.to_vec(), credential, reported: false });
         }
-        let Seen { credential, reported } = state.seen.get_mut(chain)?;
+        let Seen { credential, reported, .. } = state.seen.get_mut(&bytes)?;
         if !*reported && let Some(warning) = credential.expiry_warning() {
             *reported = true;
             tracing::warn!("the other side's {warning}");
