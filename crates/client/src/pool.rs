@@ -41,13 +41,13 @@ pub(crate) struct Pool {
 
 /// One for all of a process's clients of a cluster, such as a gateway's workers. It outlives them, for those that connect later.
 pub(crate) fn last_commit(cluster: u64) -> Arc<LastCommit> {
-    static CLUSTERS: Mutex<BTreeMap<u64, Arc<LastCommit>>> = Mutex::new(BTreeMap::new());
+    static CLUSTERS: Mutex<BTreeMap<u64, Arc<LastCommit>>> = parking_lot::const_mutex(BTreeMap::new());
     CLUSTERS.lock().entry(cluster).or_default().clone()
 }
 
 /// Likewise, for those that know the cluster by this name.
 fn name_after(name: ClusterName) -> Arc<OnceLock<ClusterName>> {
-    static NAMES: Mutex<BTreeMap<ClusterName, Arc<OnceLock<ClusterName>>>> = Mutex::new(BTreeMap::new());
+    static NAMES: Mutex<BTreeMap<ClusterName, Arc<OnceLock<ClusterName>>>> = parking_lot::const_mutex(BTreeMap::new());
     NAMES.lock().entry(name).or_default().clone()
 }
 
