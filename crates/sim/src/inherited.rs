@@ -33,10 +33,10 @@ impl Read {
     fn sighting(&self, key: &Key) -> Option<Sighting> {
         let is_shown = match &self.seen {
             Seen::Unlocked(unlocked) if unlocked == key => false,
+            _ if self.own.contains_key(key) => return None,
             seen => seen.shows(key)?.is_some(),
         };
-        let was_present = is_shown && !self.own_deltas.contains_key(key);
-        (!self.own.contains_key(key)).then_some(Sighting { at: self.at, was_present, is_forgotten: false })
+        Some(Sighting { at: self.at, was_present: is_shown && !self.own_deltas.contains_key(key), is_forgotten: false })
     }
 
     /// Whether it is a scan that has a longer bound which begins as the key does, up to the first byte in which its bounds differ.

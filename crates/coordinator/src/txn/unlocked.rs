@@ -7,10 +7,10 @@ use crate::world::World;
 use leasehold_proto::*;
 
 impl Transaction {
-    /// A detach locks written keys without their values, and saves none of those.
+    /// A detach locks written keys without their values, and saves none of those. A published key has none.
     pub fn may_lack_value(&self, key: &Key) -> bool {
         let is_bare = self.held.get(key).is_some_and(Option::is_none) && self.writes.contains_key(key);
-        is_bare && (self.has_bare_locks || self.turn().is_some())
+        is_bare && !self.published.contains_key(key) && (self.has_bare_locks || self.turn().is_some())
     }
 
     /// Drops the key's write and its lock, and returns whether it had one. `read` is for a value that it may lack.

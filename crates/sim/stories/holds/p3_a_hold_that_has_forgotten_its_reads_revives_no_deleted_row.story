@@ -2,9 +2,9 @@
 history 90s
 cat: put order/7 open
 cat: commit
-ann: get order/7
 ann: lock seat/A1
 1030 times: ann: scan account/@
+ann: scan order
 ann: detach 5m
 cat: delete order/7
 cat: commit
@@ -13,9 +13,9 @@ bob: put order/8 paid
 bob: detach 5m
 ---
 cat: committed
-ann: reads order/7=open
 ann: holds seat/A1=free
 ann: reads nothing [1030 times]
+ann: reads order/7=open
 ann: detached
 cat: committed
 bob: resumed
