@@ -18,4 +18,4 @@ The replay shows that nobody could. Two replicas had lost the row, and the third
 
 **Cost.** If the lender answers the leader and not the borrower, calls on those rows wait for 3 s more before they fail.
 
-**Test.** `a_row_is_not_called_lost_once_the_only_log_that_can_mend_it_is_back`.
+**Test.** `a_row_is_not_called_lost_once_the_only_log_that_can_mend_it_is_back`. With this fix applied to 7e761992 the seed passes, and so do `sick` 1000 to 1299 on the code that has it.
