@@ -48,7 +48,8 @@ impl Planner<'_> {
         let role = self.rng.random_range(0..10);
         options.serializable &= role >= 6;
         match role {
-            0..4 => {
+            0 => self.overtaken_basket(),
+            1..4 => {
                 let mut steps = self.filled_basket();
                 for _ in 0..pick(self.rng, &[0, 0, 1, 1, 2]) {
                     steps.extend([self.pause(), Resume]);
@@ -73,6 +74,17 @@ impl Planner<'_> {
                 keys.chain([Run(Op::Commit { wait: SECOND })]).collect()
             }
         }
+    }
+
+    /// Reads a row. Then that or another changes, and the webhook writes it unseen.
+    fn overtaken_basket(&mut self) -> Vec<Action> {
+        use Action::*;
+        let [read, other] = [(); 2].map(|()| pick(self.rng, self.keys));
+        let changed = if self.rng.random() { read.clone() } else { other };
+        let change = [Begin, Write(changed.clone()), Run(Op::Commit { wait: SECOND })];
+        let search = if self.rng.random() { vec![Begin, Basket(Step::Find)] } else { Vec::new() };
+        let webhook = vec![Resume, Write(changed), self.finish()];
+        [vec![Run(Op::Get(vec![read]))], self.filled_basket(), change.into(), search, webhook].concat()
     }
 
     /// Looks at a seat, and wants it once a basket may have come and gone.
