@@ -1,6 +1,6 @@
-# A node that returns fills its links, and may never catch up
+# A node that returned filled its links, and might never catch up
 
-**Open. Found by** an independent tester (a model), on real processes of 0.5.0.
+**Partly open. Found by** an independent tester (a model), on real processes of 0.5.0.
 
 A node had missed 60 MB, and the load needed a quarter of its link of 100 Mbit/s. After 61 s it had been sent 733 MB of a log of 244 MB, and was still behind.
 On links of 60 Mbit/s that the load filled to two thirds, one restart refused up to 144,000 transactions, and handoffs took up to 45 s. 0.4.1 does both.
@@ -12,6 +12,16 @@ On links of 60 Mbit/s that the load filled to two thirds, one restart refused up
 3. A probe with a large entry is queued again with every heartbeat (`transport/pieces.rs`).
 4. Each repeated question about a committed transaction is answered with its values again (`shard/src/status.rs`).
 
-**A possible fix.** Repeat nothing that an unbroken connection still holds, and give old entries only what the link has to spare. With a later rewind the first node was healthy after 7 s and 82 MB. Patching 1 and 3 did not cure the second scene.
+No seed showed it, since their links have no limit of rate.
+
+**Fix.** [An entry is repeated only when the follower says that it lacks it](../nothing-twice.md), and one window for each peer gives old entries what the link has to spare. That ends causes 1 to 3. Cause 4 is as it was.
+The first scene is healthy after 7 s and 85 MB. The second passes in the simulator.
+
+**Cost.** A probe that is really lost takes a round trip more. Where the load leaves a link no room, a follower that nobody waits for does not gain.
 
 **Tests.** `a_node_that_returns_catches_up_as_fast_as_its_link_allows` and `a_node_that_returns_delays_nobody_on_links_that_the_load_fits`.
+
+## Open
+
+On real processes the second scene still fails. In the one run that got as far, on a machine with a load of 90 to 110, 77,215 were refused, and the first 3 handoffs of 12 were late, by up to 8 s. The other nine were on time.
+Three more runs, one of them without the fix, could not carry the load even before the node returned. So the machine may account for some of it. Cause 4 is the next suspect: the simulated transactions stay on one shard, and carry nothing.

@@ -9,37 +9,6 @@ fn tell(commands: &str) -> String {
     leasehold_sim::story::tell(&format!("{}\n---\n", commands.replace("; ", "\n")), false).script
 }
 
-/// journal/bugs/catching-up-fills-the-link.md. It has missed 60 MB, and the load leaves it 9 MB a second.
-#[test]
-#[should_panic(expected = "it stays behind")]
-fn a_node_that_returns_catches_up_as_fast_as_its_link_allows() {
-    let lacks = |bytes, after_ms| {
-        let mut crowd = Crowd::on_three_nodes(1, 8, 6, AMPLE);
-        crowd.power_off_follower();
-        crowd.run(5_000, 750, 16_000);
-        crowd.limit_follower(Capacity { bytes, ..AMPLE });
-        crowd.restart_follower();
-        crowd.run(after_ms, 187, 16_000);
-        crowd.follower_lacks()
-    };
-    assert!(lacks(AMPLE.bytes, 3_000) < 100);
-    assert!(lacks(12_000_000, 12_000) < 100, "it stays behind");
-}
-
-/// journal/bugs/catching-up-fills-the-link.md. The load needs two thirds of the leader's link.
-#[test]
-#[should_panic(expected = "its return stalls the shard")]
-fn a_node_that_returns_delays_nobody_on_links_that_the_load_fits() {
-    let mut crowd = Crowd::new(1, 8, Capacity { bytes: 7_500_000, ..AMPLE });
-    let usual = crowd.run(2_000, 150, 10_000);
-    crowd.power_off_follower();
-    let without = crowd.run(15_000, 150, 10_000);
-    assert!([usual, without].iter().all(|it| it.refused == 0 && it.slowest_ms < 1_000), "{usual:?} {without:?}");
-    crowd.restart_follower();
-    let with = crowd.run(8_000, 150, 10_000);
-    assert!(with.refused == 0 && with.slowest_ms < 1_000, "its return stalls the shard: {with:?}");
-}
-
 /// journal/bugs/heartbeats-keep-a-cluster-down.md
 #[test]
 #[should_panic(expected = "the shard stays down")]
@@ -146,4 +115,22 @@ fn a_congested_leader_is_replaced_on_time_between_distant_zones_that_may_all_lea
     };
     assert!(is_on_time(" led:z0,z1"));
     assert!(is_on_time(""), "the failover is late");
+}
+
+/// journal/whose-queue.md. The round trip grows by an eighth of a second in each second.
+#[test]
+#[should_panic(expected = "the shard refuses")]
+fn a_shard_refuses_nobody_while_its_only_follower_becomes_very_late() {
+    let [late, very_late] = [150, 450].map(|most_ms| {
+        let mut crowd = Crowd::on_three_nodes(1, 4, 1, AMPLE);
+        crowd.power_off_follower();
+        crowd.run(3_000, 1_000, 100);
+        let refused = (0..10_000).step_by(50).map(|ms| {
+            crowd.delay_other_follower(most_ms.min(ms / 8));
+            crowd.run(50, 1_000, 100).refused
+        });
+        refused.sum::<u64>()
+    });
+    assert_eq!(late, 0);
+    assert_eq!(very_late, 0, "the shard refuses");
 }

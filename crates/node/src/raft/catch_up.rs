@@ -4,8 +4,9 @@
 //!
 //! The disk reads each batch on another thread, one ahead of its use. The log may change meanwhile, so a batch counts
 //! only if its terms are still the log's. A leader sends a follower as many entries as it logs anew, and more only
-//! under the throttle of the snapshots. So the follower gains at any load. One that is needed for a majority is not
-//! held back, and neither are entries that are still cached. But a follower gets one message at a time.
+//! within the transport's window for that peer and under the throttle of the snapshots. So the follower gains at any load that
+//! leaves the link some room. One that is needed for a majority is not held back, and entries that are still cached are not
+//! throttled. But a follower gets one message at a time.
 
 use super::Consensus;
 use super::log::{self, Log};
@@ -13,6 +14,7 @@ use crate::io::Io;
 use leasehold_machine::disk::Entry;
 use leasehold_machine::position::LogEnd;
 use leasehold_machine::rows::StoreError;
+use leasehold_proto::wire::Lane;
 use leasehold_proto::{GroupId, NodeId};
 use std::ops::Range;
 use std::sync::mpsc::{Receiver, TryRecvError};
@@ -81,10 +83,8 @@ pub(super) struct CatchUp {
     reader: Reader,
     /// Its next turn under the throttle.
     send_at: u64,
-    /// How many entries it lacked after the last message.
-    lacked: Option<u64>,
-    /// It has acknowledged nothing between two heartbeats. One more message shows whether the others were lost.
-    pub is_stuck: bool,
+    /// How many entries it lacked after the last message, and how many that had.
+    lacked: Option<(u64, u64)>,
 }
 
 impl Consensus {
@@ -101,44 +101,45 @@ impl Consensus {
         let (to, group, last) = (self.followers[at].id, self.group, self.log_end().index);
         let Some(progress) = self.raft.prs().get(to) else { return Ok(()) };
         let (from, has_room) = (progress.next_idx, !progress.is_paused() && progress.ins.count() < MESSAGES_IN_FLIGHT);
-        let is_paused = progress.is_paused();
-        let is_old = (self.log().base().index + 1..self.log().first_cached()).contains(&from);
-        let throttled = is_old && !self.is_needed_for_majority(io, to);
-        let follower = &mut self.followers[at];
-        if !is_old || !follower.is_live(io.now) {
-            let is_stuck = std::mem::take(&mut follower.catch_up).is_stuck;
-            if follower.is_live(io.now) && (has_room || is_stuck && !is_paused) {
-                self.send_cached_entries(io, to, from);
-            }
+        let is_old = from < self.log().first_cached();
+        if !(self.log().base().index + 1..=last).contains(&from) || !self.followers[at].is_live(io.now) {
+            self.followers[at].catch_up = CatchUp::default();
             return Ok(());
         }
-        let catch_up = &mut follower.catch_up;
         if !has_room {
             return Ok(());
         }
+        let throttled = is_old && !self.is_needed_for_majority(io, to);
+        let is_spare = from <= self.committed() && self.commits_without(io, to);
+        let catch_up = &mut self.followers[at].catch_up;
         if throttled && io.now < catch_up.send_at {
             io.wake_at(catch_up.send_at, group);
             return Ok(());
         }
-        let Some(entries) = catch_up.reader.poll(io, group, self.raft.store(), from, MESSAGE_BYTES)? else {
+        let has_lost_ground = catch_up.lacked.is_some_and(|(lacked, count)| last + 1 - from >= lacked + count);
+        let room = if is_spare { io.transport.room_for_backfill(io.now, to) } else { Some(MESSAGE_BYTES) };
+        let Some(room) = room.or(has_lost_ground.then_some(MESSAGE_BYTES)) else {
+            io.poll_soon(group);
             return Ok(());
         };
-        let (count, bytes) = (entries.len() as u64, entries.iter().map(log::size).sum::<usize>() as u64);
+        let entries = match is_old {
+            true => catch_up.reader.poll(io, group, self.raft.store(), from, room.min(MESSAGE_BYTES))?,
+            false => Some(self.raft.store().message_from(from).cloned().collect()),
+        };
+        let Some(entries) = entries else { return Ok(()) };
+        let (count, bytes) = (entries.len() as u64, entries.iter().map(log::size).sum::<usize>());
         let lacks = last + 1 - (from + count);
-        let gained = catch_up.lacked.replace(lacks).map_or(count, |lacked| lacked.saturating_sub(lacks).min(count));
-        let weight = if io.health.strain(io.now).is_loaded() { UNDER_LOAD } else { 1 };
-        catch_up.send_at = if throttled { io.throttle.charge(io.now, weight * bytes * gained / count) } else { io.now };
+        let before = catch_up.lacked.replace((lacks, count));
+        let gained = before.map_or(count, |(lacked, _)| lacked.saturating_sub(lacks).min(count));
+        let weight = if throttled && io.health.strain(io.now).is_loaded() { UNDER_LOAD } else { 1 };
+        let cost = weight * bytes as u64 * gained / count;
+        catch_up.send_at = if throttled { io.throttle.charge(io.now, cost) } else { io.now };
         io.wake_at(catch_up.send_at, group);
+        if is_spare {
+            io.transport.backfill(io.now, to, Lane::Work, bytes);
+        }
         self.send_entries(to, entries);
         Ok(())
-    }
-
-    fn send_cached_entries(&mut self, io: &mut Io, to: NodeId, from: u64) {
-        let entries = Vec::from_iter(self.log().message_from(from).cloned());
-        if !entries.is_empty() {
-            self.send_entries(to, entries);
-            io.wake_at(io.now, self.group);
-        }
     }
 
     fn send_entries(&mut self, to: NodeId, entries: Vec<Entry>) {
@@ -149,10 +150,14 @@ impl Consensus {
 
     /// Whether the group can commit nothing until this follower, or another that is far behind, has caught up.
     pub fn is_needed_for_majority(&self, io: &Io, id: NodeId) -> bool {
-        let first_cached = self.log().first_cached();
-        let keeps_up = |id| self.raft.prs().get(id).is_some_and(|progress| progress.next_idx >= first_cached);
-        self.members().voters.contains(&id)
-            && !keeps_up(id)
-            && !self.has_majority(|follower| follower.is_live(io.now) && keeps_up(follower.id))
+        self.members().voters.contains(&id) && !self.keeps_up(id) && !self.commits_without(io, id)
+    }
+
+    fn commits_without(&self, io: &Io, id: NodeId) -> bool {
+        self.has_majority(|other| other.id != id && other.is_live(io.now) && self.keeps_up(other.id))
+    }
+
+    fn keeps_up(&self, id: NodeId) -> bool {
+        self.raft.prs().get(id).is_some_and(|progress| progress.next_idx >= self.log().first_cached())
     }
 }

@@ -1,4 +1,8 @@
 //! What a leader knows of its followers.
+//!
+//! Invariant: an entry is sent again only once the follower has answered a later message, and so has said that it lacks it.
+//!
+//! Heartbeats pass entries, so their answers cannot tell late from lost. An empty append goes the entries' way, behind them.
 
 use super::Consensus;
 use super::catch_up::CatchUp;
@@ -11,9 +15,7 @@ use leasehold_machine::timing::{DOUBT, ELECTION_TIMEOUT, HEARTBEAT};
 use leasehold_proto::NodeId;
 use leasehold_proto::format::Since;
 use raft::eraftpb::{Message, MessageType};
-
-/// The entries that go to a follower whose log may not fit them, unless a single one is larger.
-const PROBE_BYTES: u64 = 4 << 10;
+use raft::{Progress, ProgressState};
 
 /// A follower that lacks more entries than this, besides those that its distance keeps on their way, is not close behind.
 const MAX_LAG: u64 = 256;
@@ -30,9 +32,7 @@ pub struct Follower {
     pub(super) last_ack: HeartbeatAck,
     pub(super) probation: Probation,
     pub(super) catch_up: CatchUp,
-    /// How much log it had acknowledged at its last answer to a heartbeat.
-    matched_at_heartbeat: u64,
-    /// It has answered one since the last was sent.
+    /// It has answered a heartbeat since the last was sent.
     has_answered: bool,
     next_test_at: u64,
     /// Where the leader's log ended at the last heartbeat, and by how much it then grew in the time of the follower's distance.
@@ -164,7 +164,6 @@ impl Consensus {
 
     pub(super) fn hear_follower(&mut self, io: &mut Io, from: NodeId, body: Body) -> Option<Body> {
         let (term, last, committed) = (self.term(), self.log_end().index, self.committed());
-        let (matched, first_cached) = (self.matched(from), self.log().first_cached());
         let follower = self.followers.iter_mut().find(|follower| follower.id == from)?;
         if !follower.is_live(io.now) {
             follower.probation = Probation::default();
@@ -177,6 +176,7 @@ impl Consensus {
         match body {
             Body::Appended { index } if index <= last => {
                 self.step(io, MessageType::MsgAppendResponse, Message { index, ..message });
+                self.end_probe(from, index);
             }
             Body::Rejected { index, hint } if index <= last && hint.index <= last => {
                 let message = Message { index, reject: true, reject_hint: hint.index, log_term: hint.term, ..message };
@@ -188,17 +188,9 @@ impl Consensus {
                 (follower.last_ack, follower.acked_at) = (ack, io.now);
                 let prompt = !follower.delay(io).is_far_above(io.health.vitals.outlook());
                 follower.probation.observe(io.now, ack, prompt, committed, self.transfer.usual_lag());
-                let stuck = std::mem::replace(&mut follower.matched_at_heartbeat, matched) == matched;
-                follower.catch_up.is_stuck = stuck;
-                let progress = self.raft.mut_prs().get_mut(from).expect("it is a member");
-                if stuck && progress.ins.count() > 0 && progress.next_idx < first_cached {
-                    // Raft finds a loss by sending the next entry, which it cannot do once that has left the cache.
-                    progress.become_probe();
-                }
-                // At each answer Raft sends again what may have been lost, and a follower that wakes answers many at once.
-                if !std::mem::replace(&mut follower.has_answered, true) || progress.state != raft::ProgressState::Probe
-                {
-                    self.step(io, MessageType::MsgHeartbeatResponse, message);
+                // A follower that wakes answers many at once.
+                if !std::mem::replace(&mut follower.has_answered, true) {
+                    self.ask_what_has_arrived(from);
                 }
             }
             body => return Some(body),
@@ -206,17 +198,20 @@ impl Consensus {
         None
     }
 
-    /// A probe is repeated with every heartbeat, until it is answered.
-    pub(super) fn shorten_probes(&mut self) {
-        for at in 0..self.raft.msgs.len() {
-            let Message { to, ref entries, .. } = self.raft.msgs[at];
-            let is_probed = || self.raft.prs().get(to).is_some_and(|it| it.state == raft::ProgressState::Probe);
-            // A new leader may be waiting for this follower.
-            if entries.len() > 1 && is_probed() && self.raft.commit_to_current_term() {
-                let mut entries = self.raft.msgs[at].take_entries().into_vec();
-                raft::util::limit_size(&mut entries, Some(PROBE_BYTES));
-                self.raft.msgs[at].entries = entries.into();
-            }
+    /// Sends an empty append from where the last one ended, or where an unanswered probe began.
+    fn ask_what_has_arrived(&mut self, to: NodeId) {
+        let progress = self.raft.prs().get(to).filter(|it| it.matched < self.log_end().index);
+        let Some(index) = progress.map(|it| it.next_idx - 1) else { return };
+        let Some(log_term) = self.raft.raft_log.term(index).ok().filter(|&term| term != 0) else { return };
+        let (msg_type, term, commit) = (MessageType::MsgAppend, self.term(), self.committed());
+        self.raft.msgs.push(Message { msg_type, to, term, index, log_term, commit, ..Default::default() });
+    }
+
+    /// Raft ends a probe only for an answer that is news. One that names just where the probe began says that it was lost.
+    fn end_probe(&mut self, to: NodeId, index: u64) {
+        let is_answered = |it: &&mut Progress| it.state == ProgressState::Probe && index + 1 >= it.next_idx;
+        if let Some(progress) = self.raft.mut_prs().get_mut(to).filter(is_answered) {
+            progress.become_replicate();
         }
     }
 

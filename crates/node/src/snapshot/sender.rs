@@ -4,8 +4,8 @@
 //!
 //! The store reads its rows out as they were at the checkpoint, while writes go on. An unsafe recovery could give up
 //! the entries of later ones before the receiver had them. A [`Window`] of
-//! chunks is in flight, and all of a node's snapshots share one throttle. A snapshot that its leader
-//! needs for a majority waits neither for that nor for its turn, since the shard is down meanwhile.
+//! chunks is in flight, and all of a node's snapshots share one throttle, and get only what the link has to spare. A snapshot that
+//! its leader needs for a majority waits neither for those nor for its turn, since the shard is down meanwhile.
 //!
 //! Holes travel as holes, and the receiver mends them like any others. Its old store may have what they lack, so the last
 //! chunk waits until the leader has fetched that.
@@ -24,6 +24,7 @@ use leasehold_machine::contract::Checkpoint;
 use leasehold_machine::holes::Batches;
 use leasehold_machine::rows::StoreError;
 use leasehold_machine::timing::MS;
+use leasehold_proto::wire::Lane;
 use leasehold_proto::*;
 use rand::Rng;
 use std::collections::BTreeMap;
@@ -67,6 +68,10 @@ impl Stream {
     fn send(&mut self, io: &mut Io, raft: &mut Consensus, to: NodeId, may_end: bool) -> Result<(), StoreError> {
         let throttled = !raft.is_needed_for_majority(io, to);
         while !throttled || io.now >= self.send_at {
+            if throttled && io.transport.room_for_backfill(io.now, to).is_none() {
+                io.poll_soon(raft.group);
+                return Ok(());
+            }
             let has_more = self.rows.is_some() || may_end;
             if has_more && self.window.wants_more() && self.fill(io.tuning.snapshot_chunk_bytes)?.is_pending() {
                 io.poll_soon(raft.group);
@@ -74,6 +79,7 @@ impl Stream {
             let Some((number, chunk, bytes)) = self.window.next(io.now) else { return Ok(()) };
             if throttled {
                 self.send_at = io.throttle.charge(io.now, bytes as u64);
+                io.transport.backfill(io.now, to, Lane::Bulk, bytes);
             }
             raft.send(to, Body::Chunk { transfer: self.transfer, number, chunk });
         }

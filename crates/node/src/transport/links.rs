@@ -199,6 +199,11 @@ impl Links {
         self.links.get(&peer).map_or(0, |link| link.last_round_trip)
     }
 
+    /// When the newest messages left that the peer has echoed: as work, and on the other lanes.
+    pub fn echoed(&self, peer: NodeId) -> [u64; 2] {
+        self.links.get(&peer).map_or([0; 2], |link| [link.echoed.work, link.echoed.other])
+    }
+
     pub fn lag_of(&self, now: u64, peer: NodeId) -> u64 {
         self.links.get(&peer).map_or(0, |link| link.unechoed_work.age(now).max(link.unechoed_other.age(now)))
     }

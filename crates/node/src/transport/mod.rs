@@ -10,6 +10,7 @@
 //! Each reactor has a table of its own, and talks to the peer's reactor of the same number. Where a peer has more reactors,
 //! one of this node's also returns the echoes that another number is owed.
 
+mod backfill;
 mod distances;
 mod leaders;
 mod links;
@@ -26,6 +27,7 @@ pub(super) use trials::{Demand, PROMPT};
 pub(super) use leasehold_proto::format::size as encoded_size;
 
 use super::health::{Delay, Vitals};
+use backfill::Backfill;
 use distances::Distances;
 use leasehold_machine::timing::LINK_TIMEOUT;
 use leasehold_proto::wire::Lane;
@@ -117,6 +119,19 @@ impl Transport {
         }
     }
 
+    /// How large a message of old entries or of a snapshot may be. `None` if the peer's [window](backfill) for those is full.
+    /// That needs echoes, so a link that is down has none.
+    pub fn room_for_backfill(&self, now: u64, peer: NodeId) -> Option<usize> {
+        let channel = self.channels.get(&self.own).filter(|channel| !channel.links.is_down(now, peer));
+        let Some(backfill) = channel.and_then(|channel| channel.backfills.get(&peer)) else { return Some(usize::MAX) };
+        (!backfill.is_full()).then(|| backfill.message_bytes())
+    }
+
+    /// So many bytes of those leave in this round.
+    pub fn backfill(&mut self, now: u64, peer: NodeId, lane: Lane, bytes: usize) {
+        self.channel(self.own).backfills.entry(peer).or_default().sent(now, lane, bytes);
+    }
+
     /// Whether this round has a message for `to` on the lane of work.
     pub fn has_work_for(&self, to: NodeId) -> bool {
         self.channels.get(&self.own).is_some_and(|channel| channel.outbox.contains_key(&(to, Lane::Work, None)))
@@ -135,8 +150,14 @@ impl Transport {
         if let Some(took) = round_trip {
             vitals.round_trip(message.from, self.distances.round_trip(now, message.from, took));
         }
-        let distance = self.distances.of(message.from);
-        self.channel(message.reactor).receive(now, map, message, distance)
+        let (from, distance) = (message.from, self.distances.of(message.from));
+        let channel = self.channel(message.reactor);
+        let delivery = channel.receive(now, map, message, distance);
+        if let Some(backfill) = channel.backfills.get_mut(&from) {
+            round_trip.into_iter().for_each(|took| backfill.round_trip(now, took));
+            backfill.echoed(channel.links.echoed(from));
+        }
+        delivery
     }
 
     /// On the reactor that takes its parts, whose answers then echo it and go back the same way. Returns the longest that
@@ -212,7 +233,8 @@ impl Transport {
 
     /// Sends the echoes that have found no message to ride on. Messages advertise this `delay` from now on.
     pub fn tick(&mut self, now: u64, delay: Delay) {
-        for Channel { links, outbox, .. } in self.channels.values_mut() {
+        for Channel { links, outbox, backfills, .. } in self.channels.values_mut() {
+            backfills.retain(|&peer, backfill| !backfill.is_idle(now) && !links.is_silent(now, peer));
             links.delay = delay;
             links.owed(now).for_each(|to| _ = outbox.entry((to, Lane::Pulse, None)).or_default());
         }
@@ -221,9 +243,10 @@ impl Transport {
     pub fn follow_map(&mut self, map: &ClusterMap) {
         self.distances.follow_map(map);
         self.log_bytes.retain(|&id, _| map.node(id).is_some());
-        for Channel { links, outgoing, incoming, .. } in self.channels.values_mut() {
+        for Channel { links, outgoing, incoming, backfills, .. } in self.channels.values_mut() {
             links.retain(|id| map.node(id).is_some());
             outgoing.retain(|&id, _| map.node(id).is_some());
+            backfills.retain(|&id, _| map.node(id).is_some());
             incoming.retain(|&id, _| map.node(id).is_some());
         }
     }
@@ -243,8 +266,8 @@ impl Transport {
     fn channel(&mut self, reactor: u8) -> &mut Channel {
         let links = Links::new(self.start >> 16);
         self.channels.entry(reactor).or_insert_with(|| {
-            let (outbox, passing, outgoing, incoming) = Default::default();
-            Channel { reactor, links, outbox, passing, outgoing, incoming }
+            let (outbox, passing, outgoing, incoming, backfills) = Default::default();
+            Channel { reactor, links, outbox, passing, outgoing, incoming, backfills }
         })
     }
 }
@@ -266,6 +289,8 @@ struct Channel {
     /// Large appends, for the peers that have had or sent any.
     outgoing: BTreeMap<NodeId, pieces::Outgoing>,
     incoming: BTreeMap<NodeId, pieces::Incoming>,
+    /// For the peers that are catching up.
+    backfills: BTreeMap<NodeId, Backfill>,
 }
 
 impl Channel {
