@@ -8,3 +8,5 @@
 The peers are named in the replica's sentence, and not in a new field, so the fix does not wait for `finalize`.
 
 **Test.** `no_unsafe_recovery_gives_up_a_node_that_is_running_but_cut_off`. The simulator's operator sends the request itself, and only once the cuts have healed.
+
+**A second tester broke the fix.** An old copy's map lacks a node that was added since, so the copy did not name it, and the command surveyed only that map. It now surveys the operator's endpoints too, and takes any replica that the node's own map lacks for unheard. The test is `nor_one_that_was_added_after_the_old_copy`.

@@ -18,3 +18,5 @@ My first idea was to doubt a change time before the segment's first record. That
 **What is left.** A copy that keeps times passes if the clock puts it within a quarter second of its last record. The second sign needs a file system with birth times. A clock that is set back between a spare segment's creation and its renaming makes a true folder a copy, which errs towards waiting.
 
 **Test.** `a_copy_is_recognised_although_the_clock_is_behind_its_last_record`. The simulator's disk is told whether it is a copy, so no seed could show this. The fix costs one `stat` at a start.
+
+**A second tester broke the fix.** `cp -r` of a copy from before `finalize` adds a second format file and leaves the folder's own alone, and a copy of `log/` alone touches neither. A second format file is now a sign too, and `log/` has an empty file that nothing writes. A copy of `log/` alone from 0.5.0 lacks that file. The same test has both cases.

@@ -10,3 +10,6 @@ Reporting when the safe point last advanced was rejected: it does not advance in
 **Cost.** A node that is cut off erases nothing meanwhile.
 
 **Test.** `no_pass_vouches_for_a_replica_that_is_behind`.
+
+**A second tester broke the fix.** The WAL's pass still ran during the cut, and the entries that the node then caught up on had the row. It now waits until no replica has been behind for a minute, so a shard without a majority puts off the purge of its nodes' WALs. The same test covers it.
+Not tried: a replica that arrives by a move, whose log may have entries from before the last pass.

@@ -8,3 +8,6 @@
 
 **Tests.** `neither_the_death_nor_the_drain_of_a_zone_gives_another_a_majority` and the three after it, the story `p1_no_zone_commits_alone_after_another_was_away_for_long`, and `a_lost_zones_replicas_move_into_another_only_once_its_nodes_are_removed`. The planted bug is `one_zone_commits_alone`.
 The tester's own script waits for the rebuild before it judges, so it can no longer reach its verdict.
+
+**A second tester broke the fix.** Two zones of four that were drained together never emptied, and could not be given up, since that was offered only with exactly three. It is now offered whenever under three zones stay. The test is `two_zones_of_four_can_be_given_up_together`.
+That tester also ran the first scene without its wait: none of 56 sales was lost.

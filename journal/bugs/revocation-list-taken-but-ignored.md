@@ -7,3 +7,5 @@
 **Fix.** [Revocation is a lookup](../revocation-by-lookup.md).
 
 **Test.** `a_listed_certificate_is_refused_whatever_form_its_list_has`.
+
+**A second tester broke the fix.** During a change to an authority of the same name, the old list no longer verified and passed for an intermediate's. Its counted serial numbers then shut out the new authority's for good. A list with a trusted name but another signature is now refused. The test is `the_list_of_an_authority_that_has_been_replaced_shuts_out_nobody_of_its_namesake`.

@@ -38,9 +38,14 @@ fn order(number: usize) -> (String, Vec<u8>) {
 impl Shop {
     /// With enough orders that both the log and the state stores hold some.
     fn open() -> Self {
+        Self::with_nodes(3)
+    }
+
+    fn with_nodes(nodes: usize) -> Self {
         let dir = tempfile::tempdir().unwrap();
         let cluster = Cluster::start(Options {
             binary: Some(LEASEHOLD.into()),
+            nodes,
             shards: 2,
             proxied: true,
             node_args: vec!["--checkpoint-kib=128".into()],
@@ -218,6 +223,36 @@ fn no_unsafe_recovery_gives_up_a_node_that_is_running_but_cut_off() {
     shop.cluster.heal();
     assert!(shop.operator.run(&["accept-risk", &address, "--yes"]).unwrap());
     shop.assert_serves();
+}
+
+/// The copy's map has the node that C replaced.
+#[test]
+fn nor_one_that_was_added_after_the_old_copy() {
+    let mut shop = Shop::with_nodes(4);
+    let [b, c, retired] = [B, C, 3].map(|node| shop.cluster.node(node).address.clone());
+    let move_off = |shop: &Shop, address: &str| {
+        assert!(shop.operator.run(&["drain-node", address]).unwrap());
+        assert!(shop.operator.run(&["remove-node", address]).unwrap());
+        shop.assert_heals();
+    };
+    move_off(&shop, &c);
+    let copy = shop.dir.path().join("copy");
+    shop.cluster.kill(B);
+    disks::copy(&shop.folder(B), &copy).unwrap();
+    shop.cluster.restart(B).unwrap();
+    assert!(shop.operator.run(&["add-node", &c]).unwrap());
+    move_off(&shop, &retired);
+    shop.sell(1);
+    [A, B, 3].into_iter().for_each(|node| shop.cluster.kill(node));
+    disks::empty(&shop.folder(A)).unwrap();
+    disks::copy(&copy, &shop.folder(B)).unwrap();
+    shop.cluster.isolate(C, Flow::Drop, Flow::Drop);
+    [A, B].into_iter().for_each(|node| shop.cluster.restart(node).unwrap());
+    let asks = |status: &serde_json::Value| status["problems"].to_string().contains("accept-risk");
+    assert_eq!(shop.operator.wait_until(PATIENCE, asks).unwrap(), None);
+
+    let refusal = shop.operator.refusal(&["accept-risk", &b, "--yes"]).unwrap().expect("C is given up");
+    assert!(refusal.contains(&format!("{c} is running")), "{refusal}");
 }
 
 /// C has heard of the image's start, so it takes the true folder for old. The unsafe recovery loses no commit, and ends the holds.

@@ -72,7 +72,9 @@ fn the_sound_shard_serves_and_the_other_is_restored_once_its_last_store_is_given
         String::from_iter(keys.iter().map(|&key| format!("{key}\t{}\n", value(key))))
     };
     assert_eq!(buyer.ask("commit")["ok"], false);
+    // That shell lacks the new name, so ask another whether her row is free.
     let mut buyer = site.shell(&[]);
+    buyer.ok(&["begin", &format!("lock {}", sound[1]), "rollback"]);
     let found = String::from_iter(sound.iter().map(|key| format!("{key}\t{}", site.ok(&["get", key]))));
     assert_eq!(found, rows(&sound, &[(sound[0], "refunded")]));
     lost.iter().for_each(|key| assert_eq!(site.report(&["get", key])["kind"], "damaged", "{key} was sold"));

@@ -200,6 +200,26 @@ fn a_list_that_has_dropped_an_entry_holds_up_no_revocation_and_no_renewal() {
 }
 
 #[test]
+fn the_list_of_an_authority_that_has_been_replaced_shuts_out_nobody_of_its_namesake() {
+    let (old, new) = (OwnAuthority::new(), OwnAuthority::new());
+    [&old, &new].iter().for_each(|own| own.issue("root", "third", ""));
+    old.revoke("root", "third", "-crlexts plain");
+    let (running, theirs) = (old.door(), new.0.path().display());
+    for step in [
+        format!("cat {theirs}/root/cert.pem >>door/ca.pem"),
+        format!("cp {theirs}/door/cert.pem {theirs}/door/key.pem door"),
+        format!("(cd {theirs}; openssl ca -gencrl) >new-list; cat new-list >>door/revoked.pem"),
+        format!("cp {theirs}/root/cert.pem door/ca.pem"),
+        "cp new-list door/revoked.pem".into(),
+    ] {
+        old.sh("root", &step);
+        _ = running.reload();
+        assert!(new.passes(&running, "third") && !old.passes(&running, "third"), "{step}");
+    }
+    assert!(running.reload() == Ok(false));
+}
+
+#[test]
 fn a_renewal_keeps_the_limits_and_hosts_and_allows_no_more() {
     let (_dir, certs) = authority(&[]);
     let own = |name: &str| Tls::load(certs.join(name)).unwrap().own();

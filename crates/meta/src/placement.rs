@@ -39,8 +39,10 @@ pub fn command(map: &mut ClusterMap, command: Command) -> Result<(), String> {
             if !(1..=map.last_node).contains(&node) {
                 return Err(unknown(node));
             } else if let Some(zone) = map.deserted_zone(node).filter(|_| held > 0).map(str::to_owned) {
-                // The operator's word that the zone is gone, which lets its replicas move into the other two.
-                map.nodes.iter_mut().filter(|info| info.zone == zone).for_each(|info| info.zone.clear());
+                // The operator's word that the drained zones are gone, which lets their replicas move into the others.
+                let gone =
+                    Vec::from_iter(map.nodes.iter().map(|it| it.id).filter(|&id| map.deserted_zone(id).is_some()));
+                map.nodes.iter_mut().filter(|info| gone.contains(&info.id)).for_each(|info| info.zone.clear());
                 return Err(format!("zone {zone} is given up, and node {node} can go once its {held} replicas have"));
             } else if held > 0 {
                 return Err(format!("node {node} still has {held} replicas; drain it first"));

@@ -385,6 +385,14 @@ mod tests {
     }
 
     #[test]
+    fn two_zones_of_four_can_be_given_up_together() {
+        let mut map = cluster(&["a", "a", "b", "b", "c", "d"], 12);
+        give_up(&mut map, &[5, 6]);
+        settle(&mut map, &Health::default());
+        assert_eq!([5, 6].map(|node| command(&mut map, Command::RemoveNode { node })), [Ok(()), Ok(())]);
+    }
+
+    #[test]
     fn a_rebuild_beside_another_replica_that_an_earlier_release_began_is_called_off() {
         let mut map = cluster(&["a", "b", "c", "c"], 1);
         (map.shards[0], map.moves) = (vec![1, 2, 3, 4], vec![Move { group: 0, from: 1, to: 4, epoch: 1 }]);

@@ -24,6 +24,8 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinHandle;
 
 const MAX_CONNECTIONS: usize = 128;
+/// From one host, as when its probes and a scrape meet.
+const FEW: usize = 8;
 /// For a connection, which carries one request.
 const PATIENCE: Duration = Duration::from_secs(10);
 
@@ -91,13 +93,13 @@ struct Connection {
     task: JoinHandle<()>,
 }
 
-/// Closes one connection of the host that has most: its oldest that has asked for nothing, or else its oldest.
+/// Closes the oldest connection that has asked for nothing, and first those of a host that has more than any prober.
 fn make_room(open: &mut Vec<Connection>) {
     open.retain(|it| !it.task.is_finished());
     if open.len() >= MAX_CONNECTIONS {
         let mut counts = HashMap::<_, usize>::new();
         open.iter().for_each(|it| *counts.entry(it.from).or_default() += 1);
-        let claim = |&at: &usize| (Reverse(counts[&open[at].from]), open[at].has_asked.load(Relaxed));
+        let claim = |&at: &usize| (Reverse(counts[&open[at].from].max(FEW)), open[at].has_asked.load(Relaxed));
         open.remove((0..open.len()).min_by_key(claim).expect("it is full")).task.abort();
     }
 }
@@ -200,4 +202,17 @@ fn connections_that_say_nothing_make_way_for_a_probe() {
     probe.write_all(b"GET /ready HTTP/1.1\r\nHost: localhost\r\n\r\n").unwrap();
     probe.read_to_string(&mut answer).unwrap();
     assert!(answer.starts_with("HTTP/1.1 200"), "{answer}");
+}
+
+#[tokio::test]
+async fn strangers_with_an_address_each_do_not_make_the_prober_the_greediest() {
+    let connection = |from: u8| {
+        let task = tokio::spawn(std::future::pending());
+        Connection { from: [127, 0, 0, from].into(), has_asked: Arc::default(), task }
+    };
+    let mut open = Vec::from_iter((2..MAX_CONNECTIONS as u8).chain([1, 1]).map(connection));
+    make_room(&mut open);
+    assert!(
+        open.len() < MAX_CONNECTIONS && open.iter().filter(|it| it.from == IpAddr::from([127, 0, 0, 1])).count() == 2
+    );
 }

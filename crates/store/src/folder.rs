@@ -84,7 +84,9 @@ impl Folder {
         let entries = file::list(&path)?;
         let names: Vec<_> =
             entries.iter().filter_map(|entry| entry.file_name()).map(|name| name.to_string_lossy()).collect();
-        let format = match names.iter().find_map(|name| name.strip_prefix(FORMAT_PREFIX)) {
+        // A copy from before an upgrade adds its own file.
+        let formats = names.iter().filter_map(|name| name.strip_prefix(FORMAT_PREFIX));
+        let format = match formats.max_by_key(|name| (name.len(), *name)) {
             Some(name) if let Some(format) = (1..=NEWEST).find(|format| format.to_string() == name) => format,
             Some(other) => return Err(OpenError::Format(path, other.into())),
             None if names.iter().any(|name| name != "lost+found") => return Err(OpenError::Foreign(path)),
@@ -119,6 +121,11 @@ impl FormatFile {
 
     pub fn path(&self) -> PathBuf {
         format_path(&self.folder, *self.named.lock().unwrap())
+    }
+
+    /// The format files that are not the folder's own.
+    pub fn strays(&self) -> Vec<PathBuf> {
+        (1..*self.named.lock().unwrap()).map(|it| format_path(&self.folder, it)).filter(|it| it.exists()).collect()
     }
 
     /// Does not wait for the disk. The next writer renames the file.

@@ -100,7 +100,9 @@ impl DataFolder {
         let reporter = Arc::new(Reporter::new(notify));
         let markers = marker::Markers::open(&options.markers, &folder.path)?;
         let (pacer, space) = (Arc::new(lsm::Pacer::default()), Arc::new(DiskSpace::new(folder.path.clone())));
-        let purge = wal::Purge::new(purge::Schedule { period: options.purge_period }, folder.format.clone());
+        let (schedulers, schedule) = (lsm::Schedulers::default(), purge::Schedule { period: options.purge_period });
+        let watched = schedulers.clone();
+        let purge = wal::Purge::new(schedule, folder.format.clone(), Box::new(move || lsm::any_is_behind(&watched)));
         let (wal, mut recovered) = wal::Wal::open(
             &folder.path.join("log"),
             &options,
@@ -115,7 +117,7 @@ impl DataFolder {
             folder.path.join("stores"),
             &options,
             folder.format.clone(),
-            wal.newest_segment(),
+            (schedulers, wal.newest_segment()),
             pacer,
             space.clone(),
             reporter.clone(),

@@ -57,11 +57,14 @@ pub fn run(dialler: &Dialler, address: &str, group: Option<GroupId>, intact: boo
 /// The node would take a peer that is cut off from it for lost, and that peer's disk would then be rebuilt from an older one.
 fn await_all_heard(dialler: &Dialler, address: &str, node: NodeId, groups: &[GroupId]) -> Result<()> {
     let mut dialler = dialler.clone();
-    (dialler.endpoints, dialler.cluster) = (vec![address.into()], None);
+    dialler.cluster = None;
+    dialler.endpoints.push(address.into());
     let deadline = Instant::now() + PATIENCE;
     loop {
+        let own = dialler.open(address, PATIENCE)?.map()?.with_context(|| format!("{address} has been emptied"))?;
         let survey = Survey::take(&dialler)?;
-        let Some(peer) = groups.iter().find_map(|&group| unheard_log(&survey, node, group)) else { return Ok(()) };
+        let unheard = |&group: &GroupId| unheard_log(&survey, node, group, own.replicas(group));
+        let Some(peer) = groups.iter().find_map(unheard) else { return Ok(()) };
         ensure!(
             Instant::now() < deadline,
             "{0} is running, but {address} does not hear it, and would give up its commits. Mend the network between \
@@ -73,11 +76,12 @@ fn await_all_heard(dialler: &Dialler, address: &str, node: NodeId, groups: &[Gro
 }
 
 /// A peer that has a log of the group, and answers this command but not `node`. One from a recovery that never ended is silent
-/// on purpose.
-fn unheard_log(survey: &Survey, node: NodeId, group: GroupId) -> Option<NodeId> {
+/// on purpose. `known` are the replicas in the node's own map, which may be old.
+fn unheard_log(survey: &Survey, node: NodeId, group: GroupId, known: &[NodeId]) -> Option<NodeId> {
     let clauses = survey.replica(node, group)?.waiting.as_deref()?.split("; ").filter(|it| it.contains(" hear "));
-    let mut peers = clauses.flat_map(|it| it.split([' ', ','])).filter_map(|word| word.parse().ok());
-    peers.find(|&peer| {
+    let named = clauses.flat_map(|it| it.split([' ', ','])).filter_map(|word| word.parse().ok());
+    let unknown = survey.map.replicas(group).iter().copied().filter(|peer| !known.contains(peer));
+    named.chain(unknown).find(|&peer| {
         let is_silent = |why: &String| why.contains("a recovery that never ended");
         survey.replica(peer, group).is_some_and(|it| it.last_index > 0 && !it.waiting.as_ref().is_some_and(is_silent))
     })

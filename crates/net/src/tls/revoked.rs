@@ -59,6 +59,11 @@ impl Revoked {
             (issuers.iter().map(Issuer::read).collect::<Result<Vec<_>>>()?, Revoked::default());
         for list in lists {
             let signer = issuers.iter().find(|it| it.has_signed(list)).cloned();
+            if signer.is_none() && issuers.iter().any(|it| it.name == list.issuer) {
+                return Err(
+                    "a list in revoked.pem is not from an authority in ca.pem, but from another of its name".into()
+                );
+            }
             revoked.add(Entries { issuer: list.issuer.clone(), signer, serials: list.serials.clone() });
         }
         if !lists.is_empty() && revoked.0.iter().all(|it| it.signer.is_none()) {
@@ -98,8 +103,7 @@ impl Revoked {
 
     /// All but the lists of other authorities with the same name.
     pub fn under(&self, authority: &Issuer) -> Revoked {
-        let applies =
-            |it: &&Entries| it.issuer != authority.name || it.signer.as_ref().is_none_or(|it| it == authority);
+        let applies = |it: &&Entries| it.issuer != authority.name || it.signer.as_ref() == Some(authority);
         Revoked(self.0.iter().filter(applies).cloned().collect())
     }
 

@@ -1,27 +1,23 @@
 //! Keeps groups from resting on one zone.
 
 use super::ClusterMap;
-use crate::{GroupId, NodeId};
+use crate::{GroupId, NodeId, NodeInfo};
 use std::collections::BTreeMap;
 
 impl ClusterMap {
-    /// How many zones it has, whether or not they answer. A node without a zone is one of its own, until it is drained.
-    fn zone_count(&self) -> usize {
-        let zones =
-            count(self.nodes.iter().filter(|it| !it.zone.is_empty() || !it.draining).map(|it| it.zone.as_str()));
-        zones.into_iter().map(|(zone, nodes)| if zone.is_empty() { nodes } else { 1 }).sum()
-    }
-
     /// Whether no replica may move into the zone of another of its group. Those two would commit alone.
+    ///
+    /// A zone counts whether or not it answers, and while it is being drained.
     pub fn keeps_zones_apart(&self) -> bool {
-        self.zone_count() >= 3
+        zone_count(self.nodes.iter().filter(|it| !it.zone.is_empty() || !it.draining)) >= 3
     }
 
-    /// The zone of a node whose replicas have nowhere to go: it is one of three, and all its nodes are being drained.
+    /// The zone of a node whose replicas have nowhere to go: all its nodes are being drained, and under three zones stay.
     pub fn deserted_zone(&self, node: NodeId) -> Option<&str> {
         let zone = self.node(node).map(|it| it.zone.as_str()).filter(|zone| !zone.is_empty())?;
         let is_deserted = self.nodes.iter().all(|it| it.zone != zone || it.draining);
-        (is_deserted && self.zone_count() == 3 && self.meta.len() > 1).then_some(zone)
+        let are_too_few = || zone_count(self.nodes.iter().filter(|it| !it.draining)) < 3;
+        (is_deserted && self.keeps_zones_apart() && are_too_few() && self.meta.len() > 1).then_some(zone)
     }
 
     /// The groups that would lose their majority with one zone, each with that zone, although there are nodes enough
@@ -41,6 +37,11 @@ impl ClusterMap {
         };
         self.groups().filter_map(crowded).collect()
     }
+}
+
+/// A node without a zone is one of its own.
+fn zone_count<'a>(nodes: impl Iterator<Item = &'a NodeInfo>) -> usize {
+    count(nodes.map(|it| it.zone.as_str())).into_iter().map(|(zone, n)| if zone.is_empty() { n } else { 1 }).sum()
 }
 
 fn count<'a>(zones: impl Iterator<Item = &'a str>) -> BTreeMap<&'a str, usize> {

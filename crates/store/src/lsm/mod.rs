@@ -79,7 +79,13 @@ pub(crate) use workers::{Priority, Workers};
 const REMOVAL_TURN: Duration = Duration::from_millis(500);
 
 /// Of the stores that have been opened and not destroyed.
-type Schedulers = Arc<Mutex<BTreeMap<StoreId, Weak<Scheduler>>>>;
+pub type Schedulers = Arc<Mutex<BTreeMap<StoreId, Weak<Scheduler>>>>;
+
+/// Whether the replica of any open store is behind.
+pub fn any_is_behind(schedulers: &Schedulers) -> bool {
+    let open = Vec::from_iter(schedulers.lock().unwrap().values().filter_map(Weak::upgrade));
+    open.iter().any(|it| it.is_behind.load(std::sync::atomic::Ordering::SeqCst))
+}
 
 /// All the stores of a node, each in a folder of its own.
 pub struct Stores {
@@ -93,7 +99,7 @@ impl Stores {
         folder: PathBuf,
         options: &Options,
         format: Arc<FormatFile>,
-        segment: Arc<AtomicU64>,
+        (schedulers, segment): (Schedulers, Arc<AtomicU64>),
         pacer: Arc<Pacer>,
         space: Arc<DiskSpace>,
         reporter: Arc<Reporter>,
@@ -101,7 +107,6 @@ impl Stores {
         file::create_folder(&folder)?;
         let start = |name| Workers::start(name, options.background_threads.max(1), Priority::Low).writing(&folder);
         let workers = [start("flush")?, start("compact")?, Workers::start("mend", 1, Priority::Low).writing(&folder)?];
-        let schedulers = Schedulers::default();
         let scrubber = Scrubber::start(schedulers.clone(), options.scrub_period)?;
         let [flushes, compactions, mends] = workers.each_ref().map(|workers| workers.queue.clone());
         let shared = Shared {

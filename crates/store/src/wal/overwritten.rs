@@ -6,14 +6,17 @@
 //! exactly like `cp -a`.
 //!
 //! A clock that is behind gives the copy an earlier change time too. A copy that keeps modification times then has one well after its
-//! change time, which no write leaves. Any other copy [writes every file](is_rewritten), also one that the node never does.
+//! change time, which no write leaves. Any other copy [writes every file](Traces), also those that the node never does.
 
 use super::record::Salt;
 use super::segment;
 use crate::error::{At, Result};
+use crate::file::sync_parent;
+use crate::folder::FormatFile;
 use serde::{Deserialize, Serialize};
+use std::fs::File;
 use std::os::unix::fs::MetadataExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -60,10 +63,37 @@ impl Written {
     }
 }
 
-/// Whether something has written to the folder's format file. The node only renames it and gives it an earlier modification time.
-pub fn is_rewritten(format_file: &Path) -> Result<bool> {
-    let Times { born, modified, changed } = times(format_file)?;
-    Ok(modified == changed && born.is_some_and(|born| born != changed))
+/// An empty file beside the segments, for a copy of those alone.
+const WITNESS: &str = "witness";
+
+/// What a copy has done to the files that the node never writes. It only renames them, and gives them earlier modification times.
+pub struct Traces {
+    rewritten: Vec<PathBuf>,
+    added: Vec<PathBuf>,
+}
+
+impl Traces {
+    pub fn find(folder: &Path, format: &FormatFile) -> Result<Traces> {
+        let (witness, mut rewritten) = (folder.join(WITNESS), Vec::new());
+        File::options().append(true).create(true).open(&witness).writing(&witness)?;
+        for path in [format.path(), witness] {
+            let Times { born, modified, changed } = times(&path)?;
+            rewritten.extend((modified == changed && born.is_some_and(|born| born != changed)).then_some(path));
+        }
+        Ok(Traces { rewritten, added: format.strays() })
+    }
+
+    pub fn are_any(&self) -> bool {
+        !self.rewritten.is_empty() || !self.added.is_empty()
+    }
+
+    /// Once the log has the finding. The format file's time is also the last purge's, which the copy may lack.
+    pub fn clear(self) -> Result<()> {
+        for path in &self.rewritten {
+            File::open(path).and_then(|it| it.set_modified(UNIX_EPOCH).and_then(|()| it.sync_all())).writing(path)?;
+        }
+        self.added.iter().try_for_each(|path| std::fs::remove_file(path).writing(path).and_then(|()| sync_parent(path)))
+    }
 }
 
 /// Since 1970.

@@ -12,7 +12,10 @@ use leasehold_proto::GroupId;
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::{Arc, Mutex};
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
+
+/// After a start, the replicas have opened their stores by then, and said whether they are behind.
+const SETTLING: Duration = Duration::from_secs(60);
 
 /// The last entry of each group that is to be trimmed.
 pub type Doomed = BTreeMap<GroupId, u64>;
@@ -27,9 +30,11 @@ enum Stage {
 pub struct Purge {
     schedule: Schedule,
     stamp: Arc<FormatFile>,
+    /// Whether any replica may yet be sent old entries.
+    is_behind: Box<dyn Fn() -> bool + Send>,
     began: SystemTime,
     stage: Stage,
-    /// No entry that the stage dooms is younger than this.
+    /// No entry that the stage dooms is younger than this. While it is idle: no replica has been seen behind since.
     since: Instant,
     /// Segments below this one are to be left, and then zeroed or removed.
     pub fence: u64,
@@ -40,14 +45,24 @@ pub fn purged_at(stamp: &FormatFile) -> SystemTime {
 }
 
 impl Purge {
-    pub fn new(schedule: Schedule, stamp: Arc<FormatFile>) -> Purge {
-        Purge { schedule, began: purged_at(&stamp), stamp, stage: Stage::Idle, since: Instant::now(), fence: 0 }
+    pub fn new(schedule: Schedule, stamp: Arc<FormatFile>, is_behind: Box<dyn Fn() -> bool + Send>) -> Purge {
+        Purge {
+            schedule,
+            began: purged_at(&stamp),
+            stamp,
+            is_behind,
+            stage: Stage::Idle,
+            since: Instant::now(),
+            fence: 0,
+        }
     }
 
     /// `files` are the segments that exist, and `newest` is being written.
     pub fn step(&mut self, index: &Mutex<Index>, files: &Range<u64>, newest: u64) -> Doomed {
         match &mut self.stage {
-            Stage::Idle if self.schedule.is_due(self.began) => {
+            Stage::Idle if !self.schedule.is_due(self.began) => {}
+            Stage::Idle if (self.is_behind)() => self.since = Instant::now(),
+            Stage::Idle if self.since.elapsed() >= SETTLING.min(self.schedule.grace()) => {
                 (self.began, self.since) = (SystemTime::now(), Instant::now());
                 self.stage = Stage::Trimming(index.lock().unwrap().last_indexes());
             }

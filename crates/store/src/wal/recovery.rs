@@ -8,7 +8,7 @@
 //! record that counts, so one that is damaged or missing costs nothing.
 
 use super::index::Index;
-use super::overwritten::{self, Written};
+use super::overwritten::{Traces, Written};
 use super::record::{Head, Item};
 use super::segment::{self, BLOCK_BYTES, Contents, Segment};
 use super::writer::Tail;
@@ -21,7 +21,6 @@ use leasehold_machine::rows::StoreError;
 use std::fs;
 use std::ops::{Range, RangeInclusive};
 use std::path::Path;
-use std::time::UNIX_EPOCH;
 
 pub struct Found {
     pub index: Index,
@@ -43,8 +42,8 @@ struct Log {
 }
 
 pub fn recover(folder: &Path, segment_bytes: usize, format: &FormatFile) -> Result<Found> {
-    let is_rewritten = overwritten::is_rewritten(&format.path())?;
     file::create_folder(folder)?;
+    let traces = Traces::find(folder, format)?;
     let Some(Log { index, files, newest, written, spares }) = read(folder)? else {
         let tail = Tail::empty(Segment::prepare(folder, 0, segment_bytes, None)?);
         return Ok(Found { index: Index::default(), files: 0..1, tail, spares: Vec::new(), is_overwritten: false });
@@ -62,7 +61,7 @@ pub fn recover(folder: &Path, segment_bytes: usize, format: &FormatFile) -> Resu
             again.push(&contents.data[block..record.end]);
             if let Some(last) = index.written {
                 let last = Written::of_trailer(&contents.data[record.end..], salt).unwrap_or(last);
-                is_overwritten = is_rewritten || last.is_overwritten(folder, number)?;
+                is_overwritten = traces.are_any() || last.is_overwritten(folder, number)?;
                 again.push(&if is_overwritten { Written::LONG_AGO } else { Written::now() }.trailer(salt));
             }
             again.resize(again.len().next_multiple_of(BLOCK_BYTES));
@@ -72,10 +71,7 @@ pub fn recover(folder: &Path, segment_bytes: usize, format: &FormatFile) -> Resu
             tail
         }
     };
-    if is_rewritten {
-        // The log now has the finding. That time is also the last purge's, which the copy may lack.
-        format.file.set_modified(UNIX_EPOCH).and_then(|()| format.file.sync_all()).writing(&format.path())?;
-    }
+    traces.clear()?;
     // The newest segment's name may not be durable either.
     file::sync_parent(&tail.segment.path)?;
     for path in

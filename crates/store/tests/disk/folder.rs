@@ -164,7 +164,14 @@ fn a_copy_is_recognised_although_the_clock_is_behind_its_last_record() {
         std::thread::sleep(A_WHILE);
         fs::write(data.join(format!("leasehold-format-{}", leasehold_proto::format::NEWEST)), "").unwrap();
     };
-    for put_back in [keeping_times, writing_every_file] {
+    let writing_the_log_alone = |data: &std::path::Path| {
+        std::thread::sleep(A_WHILE);
+        fs::write(data.join("log/witness"), "").unwrap();
+    };
+    let from_before_finalize = |data: &std::path::Path| {
+        fs::write(data.join(format!("leasehold-format-{}", leasehold_proto::format::OLDEST)), "").unwrap();
+    };
+    for put_back in [keeping_times, writing_every_file, writing_the_log_alone, from_before_finalize] {
         let root = tempfile::tempdir().unwrap();
         write_once(root.path());
         put_back(&root.path().join("data"));

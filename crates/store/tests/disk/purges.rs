@@ -46,6 +46,9 @@ fn no_pass_vouches_for_a_replica_that_is_behind() {
         assert!(meter.read().purged_at <= cut_at);
         std::thread::sleep(Duration::from_millis(10));
     }
+    // The WAL's pass leaves its time on the format file.
+    let stamp = files(root.path()).into_iter().find(|(path, _)| path.to_str().unwrap().contains("leasehold-format"));
+    assert!(stamp.unwrap().0.metadata().unwrap().modified().unwrap() <= cut_at, "the WAL vouches");
     store.set_behind(false);
     await_pass(&mut node, |_| store.set_retention(&Retention::default()));
 }
