@@ -43,11 +43,42 @@ A block that rolls back by itself ends well, and the manual relies on that for r
 | `AsyncLocalStorage`, `contextvars` | A timer or task that the work has made inherits them |
 | **Compare the caller with the block's thread, goroutine or task** | Chosen. Where it cannot tell, the block fails, which is the safe side |
 
-Go names a goroutine only in a traceback, so it takes one at the rollback and one at the end of such a block, and none otherwise. TypeScript looks for the block in the rollback's asynchronous stack trace.
+Go names a goroutine only in a traceback, so it takes one at the rollback and one at the end of such a block, and none otherwise.
+
+Python first took the task that had *made* the coroutine, which [was wrong](bugs/unfired-watchdog-skips-commit.md). The task that runs it is not enough either, since `wait_for`, `shield` and `gather` make one of their own.
+So it counts for its maker only if it is a task's whole coroutine, and begins in the loop's next round. A signal handler shares the thread, and is found on the stack.
+
+TypeScript looks for the block in an asynchronous stack trace, which stops at a promise with no handler or with two.
+
+| Where to take the trace | Why not, or why |
+|---|---|
+| Once, as the rollback ends | It refused a rollback that was awaited later, or had a `catch` too |
+| As the rollback is called | Simplest. But a watchdog in a `Promise.race` would count as the work, so a payment that won during its rollback would be reported as a sale |
+| **As it ends, once for each handler** | Chosen. It takes a subclass of `Promise`, since `await` calls no `then` of a plain one |
+
+## Clients of 0.5.0 at a new gateway
+
+They send no `cancel`, so a grant that crosses their cancellation is kept for a lease. An independent tester, which is a model, ran 30 goroutines on one row for 20 s, with deadlines of 250 ms, twice:
+
+| Client | Gateway | Commits | Longest time with none |
+|---|---|---|---|
+| 0.5.0 | 0.5.0 | 2,265 and 1,781 | 0.2 s |
+| New | New | 1,667 and 1,276 | 0.2 s |
+| New | 0.5.0 | 2,128 and 1,857 | No stall |
+| 0.5.0 | New | 129 and 98 | 14.4 s and 4.9 s |
+
+| Option | Why not, or why |
+|---|---|
+| Keep a broken stream's locks only for clients that ask for it | Old clients would go on being told of locks that another has. It is also a second rule, kept only for old programs |
+| Free them at once if the grant has had no echo | The application may have read the grant, and be charging the card |
+| **One rule for every client, and the packages are upgraded before the gateways** | Chosen. The wrong order is slow, but gives no wrong answer |
+
+That order has new clients at old gateways, which ignore the `cluster` beside a timestamp. With nodes and a gateway of 0.5.0, the old and new Python clients got the same answers to a snapshot and a watch.
+A cluster that was never restored took another cluster's timestamp for its own, and a restored one said `too_old`. So `cluster` protects nothing until the gateways are new, and harms nothing.
 
 ## Costs
 
 - A killed application's locks last until a lease after its last echo, and its transactions keep their memory at the gateway. That is within P4. With the default lease Bob waited 4.4 to 4.5 s, where he had waited 0.5 s.
-- So do those of a client of 0.5.0 that closes or exits with a transaction open, or is cancelled as its first lock is granted.
+- So do those of a client of 0.5.0 that closes or exits with a transaction open, or is cancelled as its first lock is granted. If it is cancelled in a later call, they last until its block ends.
 - A cancelled transaction and each `Multiplex` end with one more message. `close` waits for a round trip, or 1 s on a stuck connection.
 - The signals come 50 ms before the proven time ends, for a timer that is late.

@@ -1,6 +1,5 @@
 """A holder knows before anybody else gets its locks, and they go at once when it gives them up."""
 
-import contextlib
 import time
 
 from harness.balancers import start_balancer
@@ -148,27 +147,3 @@ def run_does_not_repeat_work_that_stops_at_its_max_hold(w: World) -> None:
         with fails("expired", transient=False):
             db.run(work, attempts=2)
         assert len(attempts) <= 1, "the payment is repeated"
-
-
-@case(by_work=[False, True])
-def work_succeeds_after_a_rollback_only_if_that_was_its_own(w: World, by_work: bool) -> None:
-    attempts = list[Transaction]()
-
-    def work(txn: Transaction) -> None:
-        attempts.append(txn)
-        txn.lock([w.key])
-        txn.put(w.key, "ann")
-        txn.call("rollback", **{} if by_work else {"as_watchdog": True})
-
-    with contextlib.nullcontext() if by_work else fails("rolled_back", transient=False):
-        w.db.run(work)
-    assert (len(attempts), w.db.get(w.key)) == (1, None)
-
-
-@case()
-def a_resumer_that_a_watchdog_has_given_back_neither_succeeds_nor_refunds(w: World) -> None:
-    # In Java only `commit` can succeed, and that is `invalid` once the transaction is closed.
-    with fails("unavailable", "invalid"), w.db.resume(handle := w.db.hold(w.key)) as txn:
-        txn.call("give_back", as_watchdog=True)
-    w.db.resume(handle).leave()
-    assert w.db.get(w.key) == "ann"

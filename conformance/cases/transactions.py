@@ -101,7 +101,7 @@ def bad_arguments_are_named_and_leave_the_transaction_as_it_was(w: World) -> Non
             (lambda: writer.delete("k" * 4097), "limit is 4096"),
             (lambda: writer.put(w.key, "x" * (2**20 + 1)), "limit is 1048576"),
             (lambda: writer.add(w.key, 2**63), "64.bit"),
-            (lambda: txn.take(w.key, -1), "negative"),
+            (lambda: writer.take(w.key, -1), "negative"),
             (lambda: txn.lock([w.key], wait_ms=-1), ""),
             (lambda: txn.lock_first([[w.key], []]), "group 1 has 0 keys"),
             (lambda: txn.lock_first([[w.key, w.key]]), "twice"),
@@ -300,12 +300,12 @@ def a_closed_client_has_freed_its_locks_and_refuses_more(w: World) -> None:
     assert w.db.get(w.key) is None
 
 
-@case(ending=["leave", "commit", "detach"])
-def a_rejected_write_that_may_have_gone_unnoticed_fails_the_commit(w: World, ending: str) -> None:
+@case(write=["put", "take"], ending=["leave", "commit", "detach"])
+def a_rejected_write_that_may_have_gone_unnoticed_fails_the_commit(w: World, write: str, ending: str) -> None:
     w.needs("error_values")
     txn = w.db.transaction()
     with fails("invalid"):
-        txn.put(w.key + "order", "x" * (2**20 + 1))
+        txn.put(w.key + "order", "x" * (2**20 + 1)) if write == "put" else txn.take("k" * 4097, 1)
     txn.put(w.key + "seat", "sold")
     with fails("invalid", saying="rejected"):
         getattr(txn, ending)()

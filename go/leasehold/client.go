@@ -94,7 +94,8 @@ func (c *Client) Transact(ctx context.Context, work Work, options ...Option) err
 	return c.perform(c.newTxn(ctx, job), work)
 }
 
-// Run is like Transact, but runs work again after a transient error, never if it has committed or may have.
+// Run is like Transact, but runs work again after a transient error, never if it has committed or may have,
+// or if another goroutine has rolled it back.
 func (c *Client) Run(ctx context.Context, work Work, options ...Option) error {
 	job, err := c.newJob(options)
 	if err != nil {
@@ -300,7 +301,7 @@ func (c *Client) perform(txn *Txn, work Work) (err error) {
 		if txn.state.isUnknown() && err != nil && !errors.Is(err, ErrUnknown) {
 			// Or the work's own error, such as its context's, would pass for a rollback.
 			err = txn.checkOpen()
-		} else if txn.commitTS != 0 || txn.state == detached {
+		} else if txn.commitTS != 0 || txn.state == detached || (txn.resumed == nil && txn.isGivenUpByAnother()) {
 			err = final(err)
 		}
 	}()

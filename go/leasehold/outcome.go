@@ -91,6 +91,10 @@ func (t *Txn) GiveBack() {
 // giveUp notes who has asked for that.
 func (t *Txn) giveUp() { t.givenUpBy = append(t.givenUpBy, goroutine()) }
 
+func (t *Txn) isGivenUpByAnother() bool {
+	return slices.ContainsFunc(t.givenUpBy, func(one string) bool { return one != goroutine() })
+}
+
 // goroutine names the caller's. Only a traceback does that, which is too slow to take for every transaction.
 func goroutine() string {
 	var traceback [32]byte

@@ -196,23 +196,20 @@ func (t *Txn) Add(key string, amount int64) error {
 
 // Take reserves part of a counter under the lease, or fails with [ErrInsufficient]. The commit subtracts it.
 func (t *Txn) Take(ctx context.Context, key string, amount int64, options ...LockOption) error {
-	own, err := keyOf(key)
-	if err != nil {
-		return err
-	}
-	wait, err := t.waitOf(options)
-	if err != nil {
-		return err
-	}
+	own, badKey := keyOf(key)
+	wait, refusal := t.waitOf(options)
 	if amount < 0 {
-		return invalid("a negative amount cannot be taken")
+		refusal = invalid("a negative amount cannot be taken")
 	}
-	take := &pb.Take{Key: own, Amount: uint64(amount), WaitMs: &wait}
-	return t.alone(func() error {
-		_, err := t.ask(ctx, &pb.Request{Call: &pb.Request_Take{Take: take}})
-		t.hasWritten = t.hasWritten || err == nil
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if err := t.admitWrite(cmp.Or(badKey, refusal)); err != nil {
 		return err
-	})
+	}
+	t.isBusy = true
+	_, err := t.ask(ctx, &pb.Request{Call: &pb.Request_Take{Take: &pb.Take{Key: own, Amount: uint64(amount), WaitMs: &wait}}})
+	t.isBusy, t.hasWritten = false, t.hasWritten || err == nil
+	return err
 }
 
 // StartTS is the timestamp of all that the transaction reads. A lock call may move it up.
@@ -262,9 +259,15 @@ func (t *Txn) knownToken() string {
 func (t *Txn) write(write *pb.Write, refusal error) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if refusal = cmp.Or(refusal, t.checkReady()); refusal == nil {
+	if refusal = t.admitWrite(refusal); refusal == nil {
 		t.writes, t.hasWritten = append(t.writes, write), true
-	} else if t.rejected == nil {
+	}
+	return refusal
+}
+
+// admitWrite needs Txn.mu held. It returns why a write or a take cannot be sent, and then fails the commit too.
+func (t *Txn) admitWrite(refusal error) error {
+	if refusal = cmp.Or(refusal, t.checkReady()); refusal != nil && t.rejected == nil {
 		t.rejected = invalid("a write was rejected, so the transaction cannot commit: %s", strings.TrimPrefix(refusal.Error(), "leasehold: "))
 	}
 	return refusal

@@ -4,7 +4,7 @@
 
 **Cause.** The client followed Python, where a rejected write raises, so an application that goes on has noticed.
 
-**Fix.** The first write that is rejected, for any reason, fails the commit and the detach, as in Rust.
+**Fix.** The first write that is rejected, for any reason, fails the commit and the detach, as in Rust. A second tester saw that a `Take` is such a write, if the client rejects it. One that the gateway refuses, as `insufficient`, is an answer to act on.
 
 **Cost.** A Go program cannot skip a bad write and commit the rest.
 

@@ -10,4 +10,4 @@
 
 **Why the tests missed it.** Every driver rolled back from another thread than the work's, and expected success.
 
-**Tests.** `signals.work_succeeds_after_a_rollback_only_if_that_was_its_own`, and the next case.
+**Tests.** `watchdogs.work_succeeds_after_a_rollback_only_if_that_was_its_own`, and the next case.

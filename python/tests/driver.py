@@ -16,7 +16,7 @@ import sys
 import threading
 import time
 import traceback
-from collections.abc import AsyncIterator, Callable, Iterator
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterator
 from typing import Any
 
 import leasehold
@@ -33,6 +33,7 @@ errors: dict[object, BaseException] = {}
 buffers: list[bytearray] = []
 given_up: set[object] = set()
 """Their work is to count as the one that has done that."""
+plans: dict[object, str] = {}
 
 
 def say(**message: object) -> None:
@@ -93,6 +94,34 @@ def finish(call: Callable[[], Any], cancel_after: float | None = None) -> Any:
     return asyncio.run_coroutine_threadsafe(on_the_loop(), loop).result() if IS_ASYNC else call()
 
 
+async def follow(plan: str, rollback: Coroutine[None, None, None]) -> None:
+    async def watch(seconds: float) -> None:
+        await asyncio.sleep(seconds)
+        await rollback
+
+    match plan:
+        case "awaited_later":
+            await asyncio.sleep(0.05)
+            await rollback
+        case "second_handler":
+            await asyncio.shield(rollback)
+        case "with_timeout":
+            await asyncio.wait_for(rollback, 600)
+        case "beside_another":
+            await asyncio.gather(rollback, asyncio.sleep(0.05))
+        case "task":
+            await asyncio.wait([asyncio.create_task(watch(0.05))])
+        case "timer":
+            fired = asyncio.Event()
+            loop.call_later(0.05, lambda: loop.create_task(rollback).add_done_callback(lambda _: fired.set()))
+            await fired.wait()
+        case _:
+            armed = loop.create_task(watch(600)) if "task" in plan else loop.call_later(600, loop.create_task, rollback)
+            await asyncio.sleep(0.05)
+            armed.cancel()
+            rollback.close()
+
+
 def block(number: int, db: Any, call: str, options: dict[str, Any]) -> Any:
     def work(txn: Any) -> Any:
         endings[name := str(to_json(txn))] = ending = concurrent.futures.Future[None]()
@@ -106,6 +135,8 @@ def block(number: int, db: Any, call: str, options: dict[str, Any]) -> Any:
         await asyncio.wrap_future(ending)
         if txn in given_up:
             await txn.give_back()
+        if txn in plans:
+            await follow(plans[txn], txn.rollback())
 
     async def enter() -> None:
         opened = getattr(db, call)(**options)
@@ -145,6 +176,9 @@ def perform(number: int, on: Any, call: str, options: dict[str, Any]) -> Any:
             return endings.pop(on).set_exception(own.get(options["error"]) or errors[options["error"]])
         case "rollback" | "give_back" if not options.pop("as_watchdog", False):
             given_up.add(target)
+        case "plan":
+            plans[target] = options["how"]
+            return None
         case "stall":
             # The second keeps the GIL, so it stops the client's own thread too.
             time.sleep(options["for"]) if IS_ASYNC else ctypes.PyDLL(None).usleep(int(options["for"] * 1e6))
@@ -187,6 +221,6 @@ def answer(request: dict[str, Any]) -> None:
 
 threading.Thread(target=loop.run_forever, daemon=True).start()
 optional = ["multiplex", "keep_alive", *["event_loop"] * IS_ASYNC]
-say(features=["stall", "reuse", "renewal", *["cancel"] * IS_ASYNC, *optional])
+say(features=["stall", "reuse", "renewal", *["cancel", "tasks"] * IS_ASYNC, *optional])
 for line in sys.stdin:
     threading.Thread(target=answer, args=[json.loads(line)], daemon=True).start()

@@ -147,13 +147,53 @@ def signal_handlers() -> None:
             if len(handled) < 200:
                 signal.setitimer(signal.ITIMER_REAL, random.uniform(1e-5, 1e-3))
 
+    def seconds_for_400_plain_calls() -> float:
+        began = time.monotonic()
+        for _ in range(40):
+            db.get(key)
+        return 10 * (time.monotonic() - began)
+
     handled: list[object] = []
     with leasehold.Client(gateway) as db:
+        plain, began = seconds_for_400_plain_calls(), time.monotonic()
         signal.signal(signal.SIGALRM, handle)
         signal.setitimer(signal.ITIMER_REAL, 0.0001)
         while len(handled) < 200:
             db.get(key)
+        took = time.monotonic() - began
+        assert took < 60 or took < 5 * max(plain, seconds_for_400_plain_calls()), f"the calls took {took} s"
     print("works")
+
+
+def signal_handler_as_watchdog() -> None:
+    """It runs on the block's own thread. A block that is wholly within a handler may still roll itself back."""
+
+    def once(*_: object) -> None:
+        signal.signal(signal.SIGALRM, signal.SIG_DFL)
+        txn.rollback()
+
+    def tidy(number: int, frame: object) -> None:
+        del number, frame
+        txn.rollback()
+
+    def with_own_block(*_: object) -> None:
+        with db.transaction() as own:
+            own.put(key, "bob")
+            own.rollback()
+
+    with leasehold.Client(gateway) as db:
+        for handler in once, tidy:
+            signal.signal(signal.SIGALRM, handler)
+            try:
+                with db.transaction() as txn:
+                    txn.put(key, "ann")
+                    signal.raise_signal(signal.SIGALRM)
+                print("sold")
+            except leasehold.RolledBack:
+                print("works")
+        signal.signal(signal.SIGALRM, with_own_block)
+        signal.raise_signal(signal.SIGALRM)
+        assert db.get(key) is None
 
 
 def signal_in_the_first_call() -> None:

@@ -45,6 +45,7 @@ def host(name: str, cluster: Cluster, key: str) -> list[str]:
         "fork_with_a_watch_and_an_error_kept",
         "close_beside_the_applications_grpc",
         "signal_handlers",
+        "signal_handler_as_watchdog",
         "signal_in_the_first_call",
         "commit_from_atexit",
     ],

@@ -52,7 +52,12 @@ def test_outcomes_are_asked_on_a_new_connection_after_silence(cluster: Cluster, 
             txn.commit()
 
 
-def test_new_transactions_leave_a_silent_connection_and_open_ones_finish_on_it(cluster: Cluster, key: str) -> None:
+@pytest.mark.parametrize("session_dials", [False, True])
+def test_new_transactions_leave_a_silent_connection_and_open_ones_finish_on_it(
+    cluster: Cluster, key: str, session_dials: bool, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    if not session_dials:
+        monkeypatch.setattr("leasehold._stream._UNHEARD_SECONDS", 600)
     with Proxy(cluster.gateway) as proxy, leasehold.Client(proxy.address, lease=60, timeout=2) as db:
         with db.transaction() as old:
             old.lock([key])
@@ -68,7 +73,7 @@ def test_new_transactions_leave_a_silent_connection_and_open_ones_finish_on_it(c
         del old
         eventually(lambda: (gc.collect(), proxy.ended)[1] == proxy.accepted - 1 > 0)
         # The session may have dialled too, just before the timeout, and does so four times a second until it is heard.
-        assert proxy.accepted <= 3 + int(4 * late)
+        assert proxy.accepted <= (3 + int(4 * late) if session_dials else 2)
         assert db.get(key) == b"kept"
 
 

@@ -10,7 +10,7 @@
  * No commit or detach that changes anything is sent without a token, with which any gateway can `Finish` it.
  */
 
-import { Block } from "./awaiting.js";
+import { Block, Checked } from "./awaiting.js";
 import {
   AlreadyCommitted,
   CommitUnknown,
@@ -71,8 +71,8 @@ export class Transaction {
   #scans = 0;
   #isBusy = false;
   readonly #block = new Block();
-  #isGivenUp = false;
-  #isGivenUpByWork = false;
+  /** Each call of `rollback` and `giveBack`. */
+  readonly #givenUp: { byWork: boolean }[] = [];
   /** While it is open, why it cannot commit. Afterwards, why its commit failed. A signal's reason can be any value. */
   #failure: { error: unknown } | undefined;
   #committing: Promise<void> | undefined;
@@ -252,22 +252,21 @@ export class Transaction {
    * It also ends a hold that it has resumed. Only that can fail, and then the hold has committed or still may.
    * Unless the work awaits this or `giveBack`, its block fails.
    */
-  async rollback(): Promise<void> {
-    await this.#giveUp(() => this.#rollBack());
+  rollback(): Promise<void> {
+    return this.#giveUp(this.#rollBack());
   }
 
   /** Leaves a resumed hold as it was detached, and rolls any other transaction back. It never fails. */
-  async giveBack(): Promise<void> {
-    await this.#giveUp(() => this.#giveBack());
+  giveBack(): Promise<void> {
+    return this.#giveUp(this.#giveBack());
   }
 
-  async #giveUp(end: () => Promise<void>): Promise<void> {
-    this.#isGivenUp = true;
-    try {
-      await end();
-    } finally {
-      if (await this.#block.awaitsCaller()) this.#isGivenUpByWork = true;
-    }
+  #giveUp(end: Promise<void>): Promise<void> {
+    const call = { byWork: false };
+    this.#givenUp.push(call);
+    return new Checked(end, async () => {
+      if (await this.#block.awaitsCaller()) call.byWork = true;
+    });
   }
 
   async #rollBack(): Promise<void> {
@@ -290,7 +289,7 @@ export class Transaction {
     gateways.users.add(user);
     try {
       const result = await this.#block.run(work);
-      if (this.#state === "rolledBack" && this.#isGivenUp) this.#checkGivenUpByWork();
+      if (this.#state === "rolledBack" && this.#givenUp.length > 0) this.#checkGivenUpByWork();
       else if (this.#state !== "detached") await this.commit();
       return result;
     } catch (error) {
@@ -309,7 +308,8 @@ export class Transaction {
 
   /** @internal */
   get mayRunAgain(): boolean {
-    return this.#commitTs === null && !this.#isUnknown && this.#state !== "detached";
+    const mayBeDone = this.#commitTs !== null || this.#isUnknown || this.#state === "detached";
+    return !mayBeDone && this.#givenUp.every((call) => call.byWork);
   }
 
   get #isUnknown(): boolean {
@@ -317,7 +317,7 @@ export class Transaction {
   }
 
   #checkGivenUpByWork(): void {
-    if (this.#isGivenUpByWork) return;
+    if (this.#givenUp.some((call) => call.byWork)) return;
     const who = "code that the work does not await";
     if (!this.#link.resumed) throw new RolledBack(`${who} has rolled the transaction back`);
     throw new Unavailable(`${who} has given the hold up, but it may still be there`, { transient: true });
@@ -358,7 +358,7 @@ export class Transaction {
       this.#close("detached");
     } else {
       this.#state = "open";
-      if (this.#isGivenUp) await this.#giveBack();
+      if (this.#givenUp.length > 0) await this.#giveBack();
     }
     return this.#check(answer).handle ?? "";
   }

@@ -1,6 +1,8 @@
 /** Lets the conformance suite use this package, as conformance/README.md describes. */
 
+import { once } from "node:events";
 import { createInterface } from "node:readline";
+import { setTimeout as sleep } from "node:timers/promises";
 import * as lh from "leasehold";
 
 type Options = Record<string, unknown>;
@@ -27,6 +29,7 @@ const buffers: Buffer[] = [];
 const errors = new Map<unknown, unknown>();
 /** Their work is to count as the one that has done that. */
 const givenUp = new Set<unknown>();
+const plans = new Map<unknown, unknown>();
 const blocks = new Map<unknown, { stop: AbortController; resolve: () => void; reject: (error: unknown) => void }>();
 
 const camel = (name: string) => name.replace(/_(.)/g, (_, letter: string) => letter.toUpperCase());
@@ -65,6 +68,43 @@ function fromJson(name: string, value: unknown): unknown {
   );
 }
 
+async function follow(plan: unknown, txn: lh.Transaction): Promise<unknown> {
+  switch (plan) {
+    case "awaited_later": {
+      const rollback = txn.rollback();
+      await sleep(500);
+      return rollback;
+    }
+    case "second_handler": {
+      const rollback = txn.rollback();
+      rollback.catch(console.error);
+      return rollback;
+    }
+    case "with_timeout":
+      return Promise.race([txn.rollback(), sleep(600_000, null, { ref: false })]);
+    case "beside_another":
+      return Promise.allSettled([txn.rollback(), sleep(50)]);
+    case "task": {
+      // The work waits for the first of the two, and the payment wins as the rollback begins.
+      const paid = new AbortController();
+      const payment = once(paid.signal, "abort");
+      const watchdog = sleep(50).then(() => {
+        paid.abort();
+        return txn.rollback();
+      });
+      await Promise.race([payment, watchdog]);
+      return sleep(500);
+    }
+    case "timer":
+      return new Promise<void>((fired) => setTimeout(() => void txn.rollback().then(() => fired()), 50));
+    case "cancelled_task":
+      return sleep(50, null, { signal: AbortSignal.abort() }).then(() => txn.rollback(), Boolean);
+    default:
+      clearTimeout(setTimeout(() => void txn.rollback(), 50));
+      return undefined;
+  }
+}
+
 function block(
   id: number,
   db: lh.Client,
@@ -79,6 +119,7 @@ function block(
       say({ id, work: txn });
     });
     if (givenUp.has(txn)) await (txn as lh.Transaction).giveBack();
+    if (plans.has(txn)) await follow(plans.get(txn), txn as lh.Transaction);
   };
   if (call === "snapshot") return db.snapshot(work, options);
   return call === "resume" ? db.resume(handle as string, work, options) : db[call](work, options);
@@ -121,6 +162,9 @@ function perform(id: number, target: unknown, call: string, { cancelAfterMs, ...
     case "giveBack":
       if (!options.asWatchdog) givenUp.add(target);
       return (target as lh.Transaction)[call]();
+    case "plan":
+      plans.set(target, options.how);
+      return;
     case "stall":
       stall(options.forMs as number);
       return (target as lh.Transaction).leaseLost;
@@ -129,7 +173,7 @@ function perform(id: number, target: unknown, call: string, { cancelAfterMs, ...
     case "reuse": // `answer` does that after every call.
       return;
     case "sleep":
-      return new Promise((resolve) => setTimeout(resolve, options.forMs as number));
+      return sleep(options.forMs as number);
     case "putAll":
       for (const [key, value] of options.rows as Pairs) (target as lh.Transaction).put(bytes(key), bytes(value));
       return;
@@ -163,6 +207,6 @@ async function answer(request: { id: number; on: string; call: string; with: Opt
   }
 }
 
-say({ features: ["stall", "reuse", "renewal", "cancel", "event_loop", "multiplex", "keep_alive"] });
+say({ features: ["stall", "reuse", "renewal", "cancel", "tasks", "event_loop", "multiplex", "keep_alive"] });
 for await (const line of createInterface(process.stdin)) void answer(JSON.parse(line) as never);
 process.exit();

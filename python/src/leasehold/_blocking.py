@@ -14,10 +14,10 @@ from types import TracebackType
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from leasehold import _background, aio, errors
+from leasehold._caller import caller
 from leasehold._retry import Retries
 from leasehold._scan import PagedScan
 from leasehold._transaction import Transaction as _Inner
-from leasehold._transaction import worker
 from leasehold._values import Data, Key, Waited, evaluated, scan_of
 from leasehold._watch import Committed
 
@@ -156,7 +156,7 @@ class Transaction:
     def __exit__(
         self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None
     ) -> None:
-        ending = self._inner._leave(error, worker())
+        ending = self._inner._leave(error, self._inner._leaver())
         if error is None:
             _finish(ending, self._inner)
         else:
@@ -191,13 +191,15 @@ class Transaction:
         """Frees the locks, through another gateway if need be. It does not undo a commit.
 
         It also ends a hold that it has resumed. Only that can fail, and then the hold has committed or still may.
-        Unless the thread of the transaction's block calls this or `give_back`, that block fails.
+        Unless the block's own thread calls this or `give_back`, outside a signal handler, the block fails.
         """
-        (_finish if self._inner._link.resumed else _clean_up)(self._inner.rollback(), self._inner)
+        self._inner._given_up_by.add(caller())
+        (_finish if self._inner._link.resumed else _clean_up)(self._inner._roll_back(), self._inner)
 
     def give_back(self) -> None:
         """Leaves a hold that it has resumed as it was detached. Any other transaction is rolled back."""
-        _clean_up(self._inner.give_back(), self._inner)
+        self._inner._given_up_by.add(caller())
+        _clean_up(self._inner._give_back(), self._inner)
 
     def scan_iter(
         self,

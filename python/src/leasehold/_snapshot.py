@@ -79,7 +79,7 @@ class Snapshot:
 
     async def close(self) -> None:
         self._others.discard(self)
-        await self._reader.rollback()
+        await self._reader._give_back()
 
 
 class OpenSnapshots(weakref.WeakSet[Snapshot]):

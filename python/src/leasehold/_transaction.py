@@ -15,13 +15,12 @@ import contextlib
 import copy
 import enum
 import operator
-import threading
-import weakref
 from collections.abc import AsyncIterator, Callable, Coroutine, Iterable, Mapping
 from types import TracebackType
 from typing import Self, TypeVar
 
 from leasehold import _order, errors
+from leasehold._caller import Caller, Maker, caller
 from leasehold._gateways import Gateways
 from leasehold._link import Link
 from leasehold._scan import PagedScan
@@ -64,14 +63,6 @@ def _in_parts(items: Iterable[_Item], size_of: Callable[[_Item], int]) -> list[l
         parts[-1].append(item)
         size += size_of(item)
     return parts
-
-
-def worker() -> object:
-    """The caller's task, or else its thread."""
-    with contextlib.suppress(RuntimeError):
-        if task := asyncio.current_task():
-            return weakref.ref(task)
-    return threading.current_thread()
 
 
 def _check(answer: pb.Response) -> pb.Response:
@@ -120,8 +111,9 @@ class Transaction:
         self._committing = asyncio.Lock()
         self._doomed = False
         """Another thread has given a call up, and the loop may not have heard yet."""
-        self._given_up_by: set[object] = set()
-        """The tasks and threads that have asked to roll it back or give it back."""
+        self._given_up_by: set[Caller] = set()
+        """Those whose `rollback` or `give_back` has begun."""
+        self._left_by: Caller | None = None
         self._failure: errors.Error | None = None
         """While it is open, why it cannot commit. Afterwards, why its commit failed."""
         self._commit_ts: int | None = None
@@ -134,7 +126,7 @@ class Transaction:
     async def __aexit__(
         self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None
     ) -> None:
-        await self._leave(error, worker())
+        await self._leave(error, self._leaver())
 
     async def get(self, key: Data) -> bytes | None:
         """Reads without a lock."""
@@ -310,30 +302,38 @@ class Transaction:
         """Frees the locks, through another gateway if need be. It does not undo a commit.
 
         It also ends a hold that it has resumed. Only that can fail, and then the hold has committed or still may.
-        Unless the task of the transaction's block calls this or `give_back`, that block fails.
+        Unless the task of the transaction's block calls and awaits this or `give_back`, that block fails.
         """
-        self._given_up_by.add(worker())
-        return self._roll_back()
+        return self._give_up(self._roll_back, Maker())
 
     def give_back(self) -> Coroutine[None, None, None]:
         """Leaves a hold that it has resumed as it was detached, so that its handle works again.
 
         Any other transaction is rolled back. It never fails, and does not undo a commit.
         """
-        self._given_up_by.add(worker())
-        return self._give_back()
+        return self._give_up(self._give_back, Maker())
 
-    async def _leave(self, error: BaseException | None, by: object) -> None:
+    async def _give_up(self, end: Callable[[], Coroutine[None, None, None]], maker: Maker) -> None:
+        self._given_up_by.add(maker.runner(self._give_up.__code__))
+        await end()
+
+    def _leaver(self) -> Caller | None:
+        """The caller, if it may have given the transaction up."""
+        return caller() if self._given_up_by else None
+
+    async def _leave(self, error: BaseException | None, by: Caller | None) -> None:
         """The end of its block."""
+        self._left_by = by
         if error is not None:
             await self._give_back()
         elif self._state is _State.DETACHED:
             pass
         elif not self._given_up_by or self._state is _State.COMMITTED or self._state in _UNKNOWN:
             await self.commit()
-        elif by not in self._given_up_by:
-            # The other may not have got that far.
+        else:
             await self._give_back()
+            if by in self._given_up_by:
+                return
             if self._link.resumed:
                 raise errors.Unavailable("another thread or task has given the hold up, but it may still be there")
             raise errors.RolledBack("another thread or task has rolled the transaction back", transient=False)
@@ -496,7 +496,8 @@ class Transaction:
 
     @property
     def _may_run_again(self) -> bool:
-        return self._commit_ts is None and self._state not in (*_UNKNOWN, _State.DETACHED)
+        may_be_done = self._commit_ts is not None or self._state in (*_UNKNOWN, _State.DETACHED)
+        return not may_be_done and self._given_up_by <= {self._left_by}
 
     async def _held(self, scan: pb.Scan) -> list[bytes]:
         end, limit = scan.end if scan.HasField("end") else None, scan.limit if scan.HasField("limit") else None

@@ -249,6 +249,8 @@ final class Session {
         }
         if (ofWork instanceof LeaseholdException own && (commitTs != 0 || state == State.DETACHED)) throw own.asFinal();
         if (ofWork instanceof Expired own && link.hasUsedMaxHold()) throw own.asFinal();
+        boolean isGivenUpByAnother = locked(() -> !Set.of(Thread.currentThread()).containsAll(givenUpBy));
+        if (ofWork instanceof LeaseholdException own && isGivenUpByAnother) throw own.asFinal();
     }
 
     long commit() {
