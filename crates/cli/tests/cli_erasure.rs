@@ -207,6 +207,30 @@ fn nor_one_that_it_has_written_scanned_and_unlocked() {
     });
 }
 
+/// journal/bugs/old-hold-keeps-a-bound.md.
+#[test]
+#[should_panic(expected = "the deleted key stays")]
+fn an_old_hold_of_a_scoped_certificate_keeps_no_key_at_which_an_unscoped_resumers_scan_has_stopped() {
+    let shop = Shop::start(1);
+    shop.write(&[("passport".into(), Some("1".into()))]);
+    let scoped = leasehold_proto::Permissions::new(false, vec!["seat/".into()]).with_scope(7).unwrap().into();
+    shop.call(async |db| {
+        let mut txn = db.resume(old_hold(&db.limited_to(&scoped)).await?).await?;
+        txn.scan("p".."q", 1).await?;
+        txn.detach(HOUR).await
+    });
+    shop.write(&[("passport".into(), None)]);
+    shop.await_a_purge();
+    assert_eq!(shop.files_with("passport"), [""; 0], "the deleted key stays");
+}
+
+async fn old_hold(db: &Client) -> Result<leasehold::HoldHandle> {
+    let mut txn = db.begin().await?;
+    txn.lock(["seat/3"]).await?;
+    let new = txn.detach(HOUR).await?;
+    format!("{:016x}-{}-{}-{:032x}", new.cluster, new.txn, new.primary, new.proof()).parse()
+}
+
 fn erase_after(basket: impl AsyncFn(&mut leasehold::Transaction) -> Result<()>) {
     let shop = Shop::start(1);
     shop.write(&[("passport".into(), Some("1".into()))]);
@@ -221,11 +245,7 @@ fn erase_after(basket: impl AsyncFn(&mut leasehold::Transaction) -> Result<()>) 
     }
     // Nor has one whose handle is spelled as before format 8.
     shop.call(async |db| {
-        let mut txn = db.begin().await?;
-        txn.lock(["seat/3"]).await?;
-        let new = txn.detach(HOUR).await?;
-        let old = format!("{:016x}-{}-{}-{:032x}", new.cluster, new.txn, new.primary, new.proof());
-        let mut txn = db.resume(old.parse()?).await?;
+        let mut txn = db.resume(old_hold(db).await?).await?;
         basket(&mut txn).await?;
         txn.detach(HOUR).await
     });

@@ -70,6 +70,24 @@ fn a_base_that_a_wrong_clock_has_dated_ahead_is_replaced_and_dropped_in_time() {
 #[cfg(target_os = "linux")]
 #[test]
 fn a_shorter_retention_frees_a_target_that_has_no_byte_left() {
+    prune_a_full_target(|first, _| first.process.kill());
+}
+
+/// journal/bugs/full-target-cannot-be-pruned.md. 0.5.0 kept no reserve.
+#[cfg(target_os = "linux")]
+#[test]
+#[should_panic(expected = "nothing is pruned")]
+fn a_shorter_retention_frees_a_target_that_an_earlier_release_has_filled() {
+    prune_a_full_target(|first, folder| {
+        // A kill could leave a journal's tail, which would be room.
+        first.process.terminate();
+        eventually(|| first.process.exit_status(), Option::is_some);
+        std::fs::remove_file(format!("{folder}/reserve")).unwrap();
+    });
+}
+
+#[cfg(target_os = "linux")]
+fn prune_a_full_target(stop: fn(&mut Talk, &str)) {
     let site = Site::start(1, 1);
     let mut mount = std::process::Command::new("unshare");
     let script = r#"mkdir -p "$0/live" && mount -t tmpfs -o size=16m tmpfs "$0" && echo "/proc/$$/root$0" && exec cat"#;
@@ -80,14 +98,16 @@ fn a_shorter_retention_frees_a_target_that_has_no_byte_left() {
     let mut first = Talk::start(site.command(&["backup", "--follow", folder, "--base-every", "1s"]));
     first.line();
     eventually(|| bases(folder).len(), |&count| count > 3);
-    first.process.kill();
+    stop(&mut first, folder);
     let (before, mut filler) = (bases(folder), std::fs::File::create(format!("{disk}/filler")).unwrap());
     // What the kill has left would be room.
     _ = std::fs::remove_file(format!("{folder}/manifest.next"));
     std::io::copy(&mut std::io::repeat(1), &mut filler).unwrap_err();
 
     let mut second = Talk::start(site.command(&["backup", "--follow", folder, "--retain=1s", "--base-every=1h"]));
+    let is_pruned = || !bases(folder).contains(&before[0]);
+    eventually(|| second.process.exit_status().is_some() || is_pruned(), |&is_over| is_over);
+    assert!(is_pruned(), "nothing is pruned");
     assert!(second.line().starts_with("Following"));
     kept(&site, folder, "seat");
-    assert!(!bases(folder).contains(&before[0]));
 }

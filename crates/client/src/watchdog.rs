@@ -182,7 +182,7 @@ mod tests {
             let hang = (idle.block_on(async { watchdog.watch() }).unwrap(), Hangs);
             let mut earlier =
                 std::iter::repeat_with(|| reports.recv_timeout(NEVER).unwrap()).take_while(|it| *it != hang);
-            assert!(earlier.all(|it| it != (runtime, Hangs)));
+            assert!(earlier.all(|it| it != (runtime, Hangs)), "it counts as hung");
         }
     }
 
@@ -191,6 +191,24 @@ mod tests {
         let (watchdog, reports) = watchdog(Duration::from_secs(2));
         let busy = Builder::new_multi_thread().worker_threads(1).build().unwrap();
         (0..20_000).for_each(|_| drop(busy.spawn(async { std::thread::sleep(Duration::from_millis(10)) })));
+        assert_no_hang_of(busy.block_on(async { watchdog.watch() }).unwrap(), &watchdog, &reports);
+    }
+
+    /// journal/bugs/busy-runtime-counts-as-hung.md. The fixed interval keeps the queue's length still while the test runs.
+    #[test]
+    #[should_panic(expected = "it counts as hung")]
+    fn a_runtime_whose_long_queue_of_slow_tasks_never_shrinks_does_not_hang() {
+        let (watchdog, reports) = watchdog(Duration::from_secs(1));
+        let busy = Builder::new_multi_thread().worker_threads(1).global_queue_interval(61).build().unwrap();
+        let test = Arc::new(());
+        for test in std::iter::repeat_n(Arc::downgrade(&test), 1_000) {
+            busy.spawn(async move {
+                while test.strong_count() > 0 {
+                    std::thread::sleep(Duration::from_millis(500));
+                    tokio::task::yield_now().await;
+                }
+            });
+        }
         assert_no_hang_of(busy.block_on(async { watchdog.watch() }).unwrap(), &watchdog, &reports);
     }
 

@@ -1,4 +1,4 @@
-//! The README's known issues about conflicts and retries. Each first shows that all is well without its trigger.
+//! The README's known issues about conflicts, counters and retries. Each first shows that all is well without its trigger.
 
 /// Commands are separated by semicolons.
 fn tell(commands: &str) -> String {
@@ -75,4 +75,49 @@ fn a_resumer_gets_a_row_that_a_waiting_retry_has_only_read() {
     };
     assert!(story(1).contains("cat: holds seat/A1"));
     assert!(!story(2).contains("cat: fails (deadlock)"), "the resumer is the victim");
+}
+
+/// journal/outlined-scans.md.
+#[test]
+#[should_panic(expected = "the resumer conflicts")]
+fn a_hold_that_publishes_guards_no_row_beyond_its_scan() {
+    let story = |published| {
+        tell(&format!(
+            "shop: put seat/B1 free; shop: put seat/B8 free; shop: commit; ann: lock order/7; ann: scan seat limit:1; \
+            ann: detach 30s{published}; bob: put seat/B8 bob; bob: commit; cat: resume ann; cat: put seat/B8 cat; cat: commit"
+        ))
+    };
+    assert!(story("").contains("cat: committed"));
+    assert!(!story(" order/7=held").contains("cat: may not write seat/B8 unseen"), "the resumer conflicts");
+}
+
+/// journal/bugs/leads-of-recorded-histories.md.
+#[test]
+#[should_panic(expected = "she times out")]
+fn a_blind_commit_does_not_wait_for_its_own_first_try() {
+    let story = |fault| {
+        tell(&format!(
+            "bob: lock account/ann; ann: put account/ann 1; ann: put seat/A1 ann; ann: put order/7 paid; \
+            {fault}ann: commit wait:20ms &; advance 5ms; bob: rollback; advance 1s"
+        ))
+    };
+    assert!(story("").contains("ann: committed"));
+    assert!(!story("hold ann's resolve to order; ").contains("ann: fails (lock timeout)"), "she times out");
+}
+
+/// journal/bugs/available-behind-a-cut.md.
+#[test]
+#[should_panic(expected = "her reservation counts")]
+fn available_counts_no_lapsed_basket_behind_a_cut_however_many_others_there_are() {
+    let is_right = |others: u32| {
+        tell(&format!(
+            "dee: put seat/standing {}; dee: commit; {others} fans: take 1 from seat/standing lease:30s; \
+            ann: lock order/7; ann: take 4 from seat/standing; ann: detach 2s; kill fans; kill ann; kill dee; \
+            hold messages of order; advance 3s; bob: available seat/standing; advance 1s",
+            others + 10
+        ))
+        .contains("bob: could take 10")
+    };
+    assert!(is_right(10));
+    assert!(is_right(1_024), "her reservation counts");
 }

@@ -249,3 +249,16 @@ fn replace(path: &Path, text: &str) -> Result<()> {
     };
     write().with_context(|| format!("cannot write {}", path.display()))
 }
+
+/// journal/bugs/consumer-owners.md. 0.4.1 put no owner into a certificate.
+#[test]
+#[should_panic(expected = "they share an owner")]
+fn two_certificates_of_one_name_from_an_earlier_release_have_two_owners() {
+    let owner = |name| {
+        let params = CertificateParams::new([Role::Client.dns_name().to_owned()]).unwrap();
+        let certificate = named(params, name, 1).self_signed(&new_key().unwrap()).unwrap();
+        leasehold_net::Credential::read(certificate.der()).unwrap().access.owner
+    };
+    assert_ne!(owner("shop"), owner("outbox"));
+    assert_ne!(owner("shop"), owner("shop"), "they share an owner");
+}
