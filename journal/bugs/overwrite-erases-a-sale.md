@@ -10,6 +10,6 @@
 
 A mark of its own in the backup would tell a published row from an application's with a ttl of 1 s. It would need a new format for rows, scans, the feed and backups, and would do nothing for the backups that exist. Such a row would also erase the later write and be gone within seconds.
 
-**Cost.** These modes bring back no row with a ttl of 1 s. During an upgrade, a node of 0.5.0 that loads a part of an `--overwrite` still writes them.
+**Cost.** These modes bring back no row with a ttl of 1 s. A node of 0.5.0 that loaded a part of an `--overwrite` would still write them, so that waits for `finalize`.
 
-**Test.** `a_restore_among_other_rows_writes_no_published_row_and_waits_for_no_basket`.
+**Test.** `a_restore_among_other_rows_writes_no_published_row_and_waits_for_no_basket`, and `until_finalize_only_a_part_of_the_clusters_own_backup_is_restored`.

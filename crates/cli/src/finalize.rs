@@ -67,7 +67,7 @@ fn finalize(args: &Args) -> Result<String> {
     if obstacles.is_empty() && !args.ignore_silent_clients {
         obstacles = unseen_holders(&dialler, &survey)?;
     }
-    obstacles.extend(restore::without_record(&mut survey));
+    obstacles.extend(restore::of_an_earlier_release(&mut survey));
     obstacles.iter().for_each(|obstacle| output::note(format_args!("{obstacle}")));
     ensure!(obstacles.is_empty(), "the cluster cannot move to format {format} yet");
     if args.dry_run {

@@ -3,8 +3,9 @@
 mod backup_support;
 mod cli_support;
 
-use backup_support::{MARKER, import, interrupt, local};
+use backup_support::{MARKER, import, interrupt, local, shared};
 use cli_support::{Site, eventually};
+use leasehold_proto::restore::{ClusterRestore, Moment, Phase, Restores};
 use leasehold_proto::wire::{Hello, Lane};
 use leasehold_proto::{Build, ClusterMap, Command, Founding, META, RESTORE_MARKER, Replay, Request, Response, format};
 use std::fs;
@@ -29,6 +30,10 @@ fn unfinalized() -> Site {
 }
 
 fn unfinalized_with(nodes: usize, shards: u32, replicas: usize) -> Site {
+    of_format(6, nodes, shards, replicas)
+}
+
+fn of_format(format: leasehold_proto::Format, nodes: usize, shards: u32, replicas: usize) -> Site {
     let (mut site, patience) = (Site::start(nodes, 1), Duration::from_secs(60));
     (0..nodes).for_each(|node| site.cluster.kill(node));
     let (mut sessions, mut starts) = (Vec::new(), Vec::new());
@@ -42,7 +47,7 @@ fn unfinalized_with(nodes: usize, shards: u32, replicas: usize) -> Site {
     }
     let addresses = (0..nodes).map(|node| (site.cluster.node(node).address.clone(), String::new())).collect();
     let mut map = ClusterMap::new(rand::random_range(1..u64::MAX), addresses, shards, replicas, 600_000).unwrap();
-    map.format = 6;
+    map.format = format;
     for session in &mut sessions {
         let init = Command::Init(Founding { map: map.clone(), starts: starts.clone() });
         assert_eq!(session.call(META, Request::Command(init.into())).unwrap(), Response::Done);
@@ -62,6 +67,44 @@ fn a_restore_from_before_finalize_calls_no_row_absent() {
     target.ok(&["finalize", "--ignore-silent-clients"]);
     interrupt(&target, night, &[]);
     assert_eq!(target.report(&["get", "gate"])["kind"], "damaged");
+}
+
+/// A node of 0.5.0 would write published rows. Its meta group would take the restored rows for an early consumer's own commits.
+#[test]
+fn until_finalize_only_a_part_of_the_clusters_own_backup_is_restored() {
+    let (source, target) = (with_a_backup(), of_format(8, 1, 1, 1));
+    let (foreign, own) = (&local(&source, "night"), &shared(&target, "own"));
+    target.ok(&["put", "seat", "bob"]);
+    target.ok(&["backup", own]);
+    target.ok(&["put", "seat", "eve"]);
+    let early = [&[foreign, "--prefix=seat"][..], &[foreign, "--shard=0", "--overwrite"], &[own, "--overwrite"]];
+    for args in early {
+        assert!(target.refused(&[&["restore"], args].concat()).contains("`leasehold finalize`"));
+        assert_eq!(target.ok(&["scan"]), "seat\teve\n");
+    }
+    target.ok(&["restore", own, "--prefix=seat"]);
+    assert_eq!(target.ok(&["scan"]), "seat\tbob\n");
+    target.ok(&["finalize", "--ignore-silent-clients"]);
+    early.iter().for_each(|args| _ = target.ok(&[&["restore"], *args].concat()));
+}
+
+/// Its ttls have run, and a repeat would not load those rows again.
+#[test]
+fn no_cluster_is_finalized_with_an_unfinished_restore_of_0_5_0() {
+    let (target, finalize) = (of_format(8, 1, 1, 1), &["finalize", "--ignore-silent-clients"]);
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let db = leasehold::Client::connect(target.cluster.endpoints()).await.unwrap();
+        let at = db.timestamp().await.unwrap();
+        let (moment, phase) = (Moment { backup: 7, base: at, until: at }, Phase::Loading(Default::default()));
+        let cluster = Some(ClusterRestore { moment, began: at, owner: at, phase });
+        let record = Request::Restores(format::New(Some(Restores { cluster, ..Default::default() }.into())));
+        assert_eq!(db.call_leader(META, record).await.unwrap().response, Response::Done);
+        let close = Request::Replay(format::New(Replay { owner: at, ended_at: None, writes_once: true }));
+        assert_eq!(db.call_portions(db.portions(), close).await.unwrap(), [Response::Done]);
+    });
+    assert!(target.refused(finalize).contains("A restore of 0.5.0 is unfinished"));
+    target.ok(&["reopen", "--shard=0", "--yes"]);
+    target.ok(finalize);
 }
 
 #[test]

@@ -81,11 +81,28 @@ fn names(survey: &Survey) -> impl Iterator<Item = &str> {
     survey.leader(META).into_iter().flat_map(|(_, it)| &it.activity.snapshots).map(|kept| &*kept.name)
 }
 
-/// For `finalize`. A restore of 0.4.1 or earlier has no record, so this release could not go on with it.
-pub fn without_record(survey: &mut Survey) -> Vec<String> {
-    if survey.map.format >= 8 {
-        return Vec::new();
+/// For `finalize`, since this release could not go on with it.
+pub fn of_an_earlier_release(survey: &mut Survey) -> Vec<String> {
+    match survey.map.format {
+        ..8 => without_record(survey),
+        8 if names(survey).any(|name| name == RESTORE_SNAPSHOT) || closed_shard(survey).is_some() => vec![format!(
+            "A restore of 0.5.0 is unfinished, and its rows with a ttl may have expired. Restore into a new cluster. To do \
+             without those rows, finish it with the `leasehold restore` of 0.5.0. {}",
+            keep_as_they_are()
+        )],
+        _ => Vec::new(),
     }
+}
+
+fn keep_as_they_are() -> String {
+    format!(
+        "To keep the rows as they are, run `leasehold reopen --shard N --yes` for each shard, and `leasehold delete --prefix '{}'`.",
+        spell(marker::KEY)
+    )
+}
+
+/// A restore of 0.4.1 or earlier has none.
+fn without_record(survey: &mut Survey) -> Vec<String> {
     let (mut steps, finish) = (Vec::new(), "Finish it with the `leasehold restore` of 0.4.1");
     let (marker, shard) = (read_marker(survey), survey.map.shard_of(marker::KEY));
     let is_marked = matches!(&marker, Some(Response::Values { values, .. }) if values[0].is_some());
@@ -102,9 +119,8 @@ pub fn without_record(survey: &mut Survey) -> Vec<String> {
         ));
     } else if is_marked || closed_shard(survey).is_some() {
         steps.push(format!(
-            "A restore is unfinished, so rows are missing or old. {finish}, or restore into a new cluster. To keep the rows as \
-             they are, run `leasehold reopen --shard N --yes` for each shard, and `leasehold delete --prefix '{}'`.",
-            spell(marker::KEY)
+            "A restore is unfinished, so rows are missing or old. {finish}, or restore into a new cluster. {}",
+            keep_as_they_are()
         ));
     }
     steps.extend(names(survey).filter(|name| name.starts_with(RESTORE_SNAPSHOT)).map(|name| {

@@ -231,6 +231,10 @@ impl Args {
             _ => ensure!(target == before, empty::HAS_CHANGED),
         }
         let is_own = source.plan().is_some_and(|(_, plan)| plan.base.cluster == db.map().cluster);
+        // A node of 0.5.0 would load published rows, or let the restored rows pass for a consumer's commits of this cluster.
+        if !is_own || matches!(scope, Scope::Cluster) {
+            expect_finalized(live)?;
+        }
         let skip = Outage::Fail.repeat(|| skip_past(db, source.followed_to(), is_own, scope)).await;
         skip.context("cannot move the cluster's timestamps past the backup's")?;
         if !is_own {
