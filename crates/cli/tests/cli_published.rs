@@ -133,3 +133,16 @@ fn a_restore_among_other_rows_writes_no_published_row_and_waits_for_no_basket() 
         }
     }
 }
+
+#[test]
+fn an_import_among_other_rows_writes_no_published_row() {
+    let (site, runtime) = (Site::start(1, 1), Runtime::new().unwrap());
+    let db = &runtime.block_on(Client::connect(site.cluster.endpoints())).unwrap();
+    let hold = runtime.block_on(publish(db, &[("seat".into(), "held".into())])).unwrap();
+    site.ok(&["put", "price", "10"]);
+    std::fs::write(site.folder.path().join("rows"), site.ok(&["scan", "--json"])).unwrap();
+    assert_eq!(site.script(format!("resume {hold}\nput seat sold\nput price 20\ncommit\n")).code, 0);
+    let import = site.run(&["import", "rows", "--overwrite"]);
+    assert_eq!(site.ok(&["scan"]), "price\t10\nseat\tsold\n");
+    assert!(import.out.starts_with("Imported 1 row ") && import.err.contains("Left out 1 row "), "{}", import.err);
+}

@@ -5,6 +5,7 @@
 use super::backslashes::{self, Backslashes};
 use crate::backup::Progress;
 use crate::backup::restore::live::Live;
+use crate::backup::restore::task::may_be_published;
 use crate::data::Common;
 use crate::file::FileArg;
 use crate::output;
@@ -87,7 +88,7 @@ pub fn run(Args { file, overwrite, rate_mib, backslashes, common }: Args) -> Res
         let (loader, mut interrupts) =
             (db.loader().rate_limit(super::rate(db, rate_mib, is_empty)), Interrupts::catch()?);
         let loaded = tokio::select! {
-            loaded = load(loader, read(input, backslashes), &file) => loaded,
+            loaded = load(loader, read(input, backslashes), &file, is_empty) => loaded,
             _ = interrupts.next() => Err(anyhow!("interrupted")),
         };
         loaded.map_err(|error| super::incomplete(error, "import", "run it again with --overwrite"))
@@ -103,11 +104,15 @@ pub fn run(Args { file, overwrite, rate_mib, backslashes, common }: Args) -> Res
 type Blocks = mpsc::Receiver<io::Result<JoinHandle<Block>>>;
 
 /// Gives the rows and their bytes.
-async fn load(mut loader: Loader, mut blocks: Blocks, file: &FileArg) -> Result<(usize, usize)> {
-    let (mut lines, mut rows, mut bytes, mut progress) = (0, 0, 0, Progress::start());
+async fn load(mut loader: Loader, mut blocks: Blocks, file: &FileArg, is_empty: bool) -> Result<(usize, usize)> {
+    let (mut lines, mut rows, mut bytes, mut published, mut progress) = (0, 0, 0, 0, Progress::start());
     while let Some(block) = blocks.recv().await {
         let block = block.with_context(|| format!("cannot read {file}"))?.await?;
         for row in PackedRow::all_in(&block.rows) {
+            if !is_empty && may_be_published(row.ttl) {
+                published += 1;
+                continue;
+            }
             (rows, bytes) = (rows + 1, bytes + row.bytes());
             loader.write(row).await?;
         }
@@ -119,6 +124,12 @@ async fn load(mut loader: Loader, mut blocks: Blocks, file: &FileArg) -> Result<
         progress.note(|| format!("{rows} rows ({} MB) so far", bytes / 1_000_000));
     }
     loader.flush().await?;
+    if published > 0 {
+        let rows = output::count(published, "row");
+        output::note(format_args!(
+            "Left out {rows} with a ttl of 1 s. Baskets publish such rows, and one could erase a sale."
+        ));
+    }
     Ok((rows, bytes))
 }
 
