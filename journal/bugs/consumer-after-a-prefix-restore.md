@@ -6,8 +6,8 @@
 
 **Cause.** Only a whole restore told the meta group that names [may have been lost](consumer-after-a-restore.md). `--prefix` was thought of only as the undoing of a bad write.
 
-**Fix.** Unknown names are lost whenever the map has a restore. The meta group's leader compares the two before each request, so that also mends a cluster which 0.5.0 restored, and one whose restore a leader of 0.5.0 took.
-A name that began at the present before the restore may be the old cluster's too. A restore of a part spares it only if it has handled a commit here.
+**Fix.** Unknown names are lost whenever the map has a restore. The meta group's leader compares the two before each request, so that also holds for a cluster which 0.5.0 restored.
+A name that began at the present before the restore may be the old cluster's too. A restore of a part spares it only if it has [handled a commit](early-consumer-passes-for-the-clusters-own.md) here.
 
 | Option | Verdict |
 |---|---|

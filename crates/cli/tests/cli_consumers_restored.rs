@@ -72,9 +72,31 @@ async fn a_consumer_that_came_to_the_new_cluster_before_the_restore_is_told_too(
     come_early(shared, &["restore", &backup, "--prefix", "outbox/"]).await;
 }
 
+/// An open bug.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "its cursor passes for a commit")]
+async fn so_is_one_that_has_acknowledged_its_own_cursor_by_hand() {
+    let (old, new) = (Site::start(1, 1), Site::start(1, 1));
+    let (backup, db) = (back_up(&old), connect(&new).await);
+    let mut watch = open(&db, named("outbox")).await.unwrap();
+    let began = watch.cursor();
+    while watch.cursor() == began {
+        assert!(watch.next_batch().await.unwrap().is_empty());
+    }
+    watch.consumer().acknowledge(watch.cursor()).await.unwrap();
+    drop(watch);
+    new.ok(&["restore", &backup, "--prefix", "outbox/"]);
+    assert_eq!(open(&db, named("outbox")).await.err(), Some(Error::TooOld), "its cursor passes for a commit");
+}
+
 async fn come_early(new: Site, restore: &[&str]) {
     let db = connect(&new).await;
     drop(open(&db, named("stopped")).await.unwrap());
+    drop(open(&db, named("restarted")).await.unwrap());
+    let later = open(&db, WatchOptions::default()).await.unwrap().cursor();
+    let restarted = open(&db, named("restarted").since(later)).await.unwrap();
+    restarted.consumer().acknowledge(restarted.cursor()).await.unwrap();
+    drop(restarted);
     let mut running = open(&db, named("running")).await.unwrap();
     let mut placed = open(&db, named("placed").since(db.timestamp().await.unwrap())).await.unwrap();
     new.ok(restore);
@@ -87,7 +109,7 @@ async fn come_early(new: Site, restore: &[&str]) {
         }
     };
     assert_eq!(tokio::time::timeout(Duration::from_secs(60), end).await, Ok(Error::TooOld));
-    for name in ["stopped", "running"] {
+    for name in ["stopped", "restarted", "running"] {
         assert_eq!(open(&db, named(name)).await.err(), Some(Error::TooOld), "{name}");
     }
     assert_eq!(placed.next().await.unwrap().writes[0].0, "outbox/1");

@@ -62,6 +62,20 @@ pub struct Consumer {
     origin: Since<8, Origin>,
     /// Empty until one has claimed it.
     program: Since<8, String>,
+    /// The furthest place at which a run began before the part had handled a commit.
+    skipped_to: Since<9, Option<FeedPlace>>,
+}
+
+impl Consumer {
+    /// Where that was not recorded, no run can have begun past the time of the last opening.
+    fn skipped_to(&self) -> FeedPlace {
+        self.skipped_to.0.unwrap_or(FeedPlace::after(self.opened_at.last_step()))
+    }
+
+    /// A quiet stretch begins at a commit, or where a run did.
+    fn has_handled_a_commit(&self) -> bool {
+        self.bookmark.quiet_since > self.skipped_to()
+    }
 }
 
 /// How a name came by its first place.
@@ -89,7 +103,7 @@ pub struct Bookmarks {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Update {
-    Consumer(Id, Option<Consumer>),
+    Consumer(Id, Option<Box<Consumer>>),
     Floor(Timestamp),
     /// The end of an unsafe recovery that may have lost names and bookmarks.
     #[serde(rename = "Repaired")]
@@ -101,7 +115,7 @@ pub enum Update {
 impl Bookmarks {
     pub fn apply(&mut self, update: Update) {
         match update {
-            Update::Consumer(id, Some(consumer)) => _ = self.consumers.insert(id, consumer),
+            Update::Consumer(id, Some(consumer)) => _ = self.consumers.insert(id, *consumer),
             Update::Consumer(id, None) => _ = self.consumers.remove(&id),
             Update::Floor(floor) => self.floor = floor,
             Update::UnsafelyRecovered(at) => {
@@ -137,6 +151,8 @@ pub struct Consumers {
     bookmarks: Bookmarks,
     updates: Vec<Update>,
     window_ms: u64,
+    /// Until then no skip is recorded.
+    pub has_format_9: bool,
     /// Nobody counts as silent from before this. It was last known to be listening at the second.
     listening: (u64, u64),
     heard_at: BTreeMap<Id, u64>,
@@ -148,7 +164,7 @@ impl Consumers {
     pub fn new(bookmarks: Bookmarks, window_ms: u64, now_ms: u64) -> Consumers {
         let (updates, heard_at, dropped_until, next_cut_at) = Default::default();
         let listening = (now_ms, now_ms);
-        Consumers { bookmarks, updates, window_ms, listening, heard_at, dropped_until, next_cut_at }
+        Consumers { bookmarks, updates, window_ms, has_format_9: true, listening, heard_at, dropped_until, next_cut_at }
     }
 
     /// To be logged before any answer leaves.
@@ -249,6 +265,12 @@ impl Consumers {
             }
             _ => {}
         }
+        let skipped_to = known.map(|known| match step {
+            Subscribe::Open(Some(from)) | Subscribe::Reopen(from) if !known.has_handled_a_commit() => {
+                known.skipped_to().max(known.ahead.0.as_ref().map_or(from, |ahead| ahead.place.max(from)))
+            }
+            _ => known.skipped_to(),
+        });
         let known = known.map(|known| known.bookmark);
         let bookmark = match (step, known) {
             _ if forgotten => Bookmark::at(FeedPlace::after(Timestamp::NONE)),
@@ -279,6 +301,7 @@ impl Consumers {
         let (named, parts, owner, keep_ms) = (who.named, who.part.1, who.owner, who.keep_ms.max(self.window_ms));
         let (origin, program) = (Since(origin), who.program);
         let (began, doubted_at) = (began.unwrap_or(bookmark.place), Timestamp::NONE);
+        let skipped_to = Since(self.has_format_9.then(|| skipped_to.unwrap_or(bookmark.place)));
         let consumer = Consumer {
             named,
             parts,
@@ -293,6 +316,7 @@ impl Consumers {
             ahead,
             origin,
             program,
+            skipped_to,
         };
         if furthest.complete_through() > latest.last_step() {
             return Response::Invalid("this cluster never issued that timestamp".into());
@@ -346,7 +370,7 @@ impl Consumers {
     /// The map's last restore began at this timestamp. If that is news, it was only of a part.
     pub fn notice_restore(&mut self, at: Timestamp) {
         if at > self.bookmarks.restored_at.0 {
-            let has_had_commits = |name| self.parts_of(name).any(|(_, part)| part.bookmark.quiet_since > part.began);
+            let has_had_commits = |name| self.parts_of(name).any(|(_, part)| part.has_handled_a_commit());
             let assumed = self.bookmarks.consumers.iter().filter(|(_, it)| it.origin.0 == Origin::Assumed);
             let own = assumed.filter(|((name, _), _)| has_had_commits(name)).map(|(id, it)| (id.clone(), it.clone()));
             let own = Vec::from_iter(own);
@@ -450,7 +474,7 @@ impl Consumers {
             self.heard_at.remove(&id);
         }
         if self.bookmarks.consumers.get(&id) != consumer.as_ref() {
-            self.log(Update::Consumer(id, consumer));
+            self.log(Update::Consumer(id, consumer.map(Box::new)));
         }
     }
 
@@ -756,6 +780,25 @@ mod tests {
         consumers.notice_restore(at(2 * HOUR));
         let begins = ["own", "early", "outbox", "dropped"].map(|name| open(&mut consumers, name, None, 3 * HOUR));
         assert_eq!(begins, [Some(place(2 * HOUR)), None, None, Some(place(3 * HOUR))]);
+    }
+
+    #[test]
+    fn a_run_that_begins_past_its_bookmark_shows_no_commit_and_hides_none() {
+        for has_format_9 in [true, false] {
+            let mut consumers = Consumers { has_format_9, ..with(&[]) };
+            for name in ["early", "own", "quiet"] {
+                open(&mut consumers, name, None, HOUR);
+            }
+            advance(&mut consumers, "quiet", 2 * HOUR, 2 * HOUR);
+            for name in ["early", "own", "quiet"] {
+                open(&mut consumers, name, Some(3 * HOUR), 3 * HOUR);
+                advance(&mut consumers, name, 3 * HOUR, 3 * HOUR);
+            }
+            advance(&mut consumers, "own", 4 * HOUR, 4 * HOUR);
+            consumers.notice_restore(at(5 * HOUR));
+            let go_on = ["early", "own", "quiet"].map(|name| open(&mut consumers, name, None, 5 * HOUR).is_some());
+            assert_eq!(go_on, [false, true, has_format_9]);
+        }
     }
 
     #[test]

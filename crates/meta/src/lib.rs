@@ -449,7 +449,10 @@ impl Machine for Meta {
                 None => return Ok(()),
             },
             Request::Subscribe(who, step) => match leader.timestamp(cx) {
-                Some(_) => leader.consumers.subscribe(*who, step, &leader.timeline, cx.now),
+                Some(_) => {
+                    leader.consumers.has_format_9 = self.applied.map.has(9);
+                    leader.consumers.subscribe(*who, step, &leader.timeline, cx.now)
+                }
                 None => return Ok(()),
             },
             Request::Command(ref command) if let Command::Restored(New(backup)) = **command => {
