@@ -7,7 +7,7 @@ A node with a wrong clock that led for a moment during a restart did it too.
 
 **Cause.** A time belonged to the last reading at or before it, whether or not that clock had ever reached it. So the wrong reading took the whole hour, and gave the moment of its correction.
 
-**Fix.** A time belongs to the stretch that has reached it. If two have, it is `invalid`, with both timestamps. One that none has reached is in an outage, as before, unless the clock has also gone back around it. Then it is `invalid` too.
+**Fix.** A time belongs to the stretch that has reached it. If two have, it is `invalid`, with both timestamps. One that none has reached is in an outage, as before, unless the clock has also gone back around it, or [a leader saw it step](jumped-over-time-is-not-refused.md). Then it is `invalid` too.
 
 A stretch's length is known only in ticks, so a skip of the oracle looked just like a step back of the clock. After a restore, every later time would have come twice.
 
@@ -19,7 +19,7 @@ A stretch's length is known only in ticks, so a skip of the oracle looked just l
 
 An election skips up to a second, and two machines' clocks cannot tell that from skew. So within a second the later passing still wins.
 
-**Cost.** A time that the clock has shown twice was its last passing, and is now refused. So is every time after a leap that 0.5.0 has made, until the history from before that leap has gone.
+**Cost.** A time that the clock has shown twice was its last passing, and is now refused. So is every time after the [leap](times-refused-after-an-old-leap.md) of an unsafe recovery by 0.5.0, until the history from before that leap has gone.
 
 **Why the checks missed it.** The simulator has no wall clock, and the unit tests had one step back and no correction.
 

@@ -7,7 +7,8 @@
 //!
 //! Each reading begins a *stretch*, which lasts for the ticks up to the next. A time belongs to the stretch that has reached it, and
 //! to no other: a clock that is an hour behind for two seconds speaks only for those two. When the oracle skips ticks, the leader
-//! logs two readings of one time, so that the skip passes for no stretch.
+//! logs two readings of one time, so that the skip passes for no stretch. When its clock steps, it logs one reading twice, so
+//! that the step passes for no outage.
 
 use super::oracle::RESERVE_MICROS;
 use leasehold_proto::Timestamp;
@@ -41,8 +42,18 @@ pub enum Unplaced {
     Early,
     /// The clock has shown it twice.
     Twice(Timestamp, Timestamp),
-    /// The clock has jumped over it, and has also gone back. So that need not have been an outage.
+    /// The clock has jumped over it, and either a leader saw that or it has also gone back. So that need not have been an outage.
     Skipped,
+}
+
+/// What the rest of the meta group knows of the oracle's past.
+#[derive(Clone, Copy)]
+pub struct History {
+    /// None is left below this.
+    pub floor: Timestamp,
+    /// Where the last restore took the oracle. 0.5.0 logged only one reading for that.
+    pub leap: Timestamp,
+    pub latest: Timestamp,
 }
 
 /// The times from a reading's until `end`, whose ticks are at most `last`.
@@ -53,12 +64,17 @@ struct Stretch {
 }
 
 impl Stretch {
-    fn between(first: Reading, next: Reading) -> Stretch {
+    fn between(first: Reading, next: Reading, leap: Timestamp) -> Stretch {
         let end = first.wall.saturating_add(next.at.tick().saturating_sub(first.at.tick()));
         // A new leader's oracle has skipped what its predecessor had reserved.
         let meets_next = first.wall == next.wall
+            || (first.at < leap && leap <= next.at && next.wall < end)
             || (next.wall.saturating_sub(PRECISION_MICROS)..=next.wall.saturating_add(RESERVE_MICROS)).contains(&end);
         Stretch { first, end: if meets_next { next.wall } else { end }, last: next.at.tick() }
+    }
+
+    fn marks_a_step(&self) -> bool {
+        self.end == self.first.wall && self.last == self.first.at.tick()
     }
 }
 
@@ -67,14 +83,14 @@ impl Stretch {
 pub struct Calendar(VecDeque<Reading>);
 
 impl Calendar {
-    /// The readings to log, after this look at both clocks. If the wall clock `is_steady` since the last look, it is the
-    /// oracle that has moved.
-    pub fn news(&self, look: Reading, is_steady: bool) -> Vec<Reading> {
+    /// The readings to log, after this look at both clocks.
+    pub fn news(&self, look: Reading, pace: Pace) -> Vec<Reading> {
         match self.0.back().map(|last| (last.wall, last.tick_at(look.wall))) {
             Some((_, due)) if due.abs_diff(look.at.tick()) <= TOLERANCE_MICROS => Vec::new(),
-            Some((since, due)) if is_steady && since < look.wall && due < look.at.tick() => {
+            Some((since, due)) if pace == Pace::Steady && since < look.wall && due < look.at.tick() => {
                 vec![Reading { at: Timestamp::from_tick(due), ..look }, look]
             }
+            _ if pace == Pace::Stepped => vec![look, look],
             _ => vec![look],
         }
     }
@@ -87,8 +103,9 @@ impl Calendar {
         }
     }
 
-    pub fn place(&self, wall: u64, latest: Timestamp) -> Result<Timestamp, Unplaced> {
-        let ended = self.0.iter().zip(self.0.iter().skip(1)).map(|(&first, &next)| Stretch::between(first, next));
+    pub fn place(&self, wall: u64, History { floor, leap, latest }: History) -> Result<Timestamp, Unplaced> {
+        let pairs = self.0.iter().zip(self.0.iter().skip(1)).skip_while(|(_, next)| next.at < floor);
+        let ended = pairs.map(|(&first, &next)| Stretch::between(first, next, leap));
         let open = self.0.back().map(|&first| Stretch { first, end: u64::MAX, last: latest.tick() });
         let all = Vec::from_iter(ended.chain(open));
         let at = |it: &Stretch| Timestamp::from_tick(it.first.tick_at(wall).min(it.last).min(latest.tick()));
@@ -99,10 +116,21 @@ impl Calendar {
         }
         let index = all.iter().rposition(|it| it.first.wall <= wall).ok_or(Unplaced::Early)?;
         let (before, (earlier, later)) = (&all[index], all.split_at(index + 1));
-        let is_outage = earlier.iter().all(|it| it.end.saturating_sub(before.end) <= PRECISION_MICROS)
+        let is_outage = !later.first().is_some_and(Stretch::marks_a_step)
+            && earlier.iter().all(|it| it.end.saturating_sub(before.end) <= PRECISION_MICROS)
             && later.iter().all(|it| later[0].first.wall.saturating_sub(it.first.wall) <= PRECISION_MICROS);
         if is_outage { Ok(at(before)) } else { Err(Unplaced::Skipped) }
     }
+}
+
+/// Of the leader's wall clock beside its monotonic one, since its last look.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Pace {
+    /// This is its first.
+    Unknown,
+    /// So if a reading is due, it is the oracle that has moved.
+    Steady,
+    Stepped,
 }
 
 /// Tells a step of the leader's wall clock from a move of its oracle.
@@ -110,10 +138,13 @@ impl Calendar {
 pub struct Offset(Option<u64>);
 
 impl Offset {
-    /// Whether the wall clock has kept pace with the monotonic one since the last call.
-    pub fn is_steady(&mut self, wall: u64, micros: u64) -> bool {
+    pub fn pace(&mut self, wall: u64, micros: u64) -> Pace {
         let new = wall.wrapping_sub(micros);
-        self.0.replace(new).is_some_and(|old| (new.wrapping_sub(old) as i64).unsigned_abs() <= PRECISION_MICROS)
+        match self.0.replace(new).map(|old| (new.wrapping_sub(old) as i64).unsigned_abs()) {
+            None => Pace::Unknown,
+            Some(..=PRECISION_MICROS) => Pace::Steady,
+            Some(_) => Pace::Stepped,
+        }
     }
 }
 
@@ -133,7 +164,7 @@ mod tests {
         let mut offset = Offset::default();
         for (own, (wall, oracle)) in (0..).zip(looks) {
             let look = Reading { wall: wall * SECOND, at: Timestamp::from_tick(oracle * SECOND) };
-            let news = calendar.news(look, offset.is_steady(look.wall, own * SECOND));
+            let news = calendar.news(look, offset.pace(look.wall, own * SECOND));
             news.into_iter().for_each(|reading| calendar.add(reading, Timestamp::NONE));
         }
     }
@@ -148,7 +179,12 @@ mod tests {
     }
 
     fn place(calendar: &Calendar, wall: u64) -> Result<u64, Unplaced> {
-        calendar.place(wall * SECOND, Timestamp::from_tick(9_000 * SECOND)).map(|at| at.tick() / SECOND)
+        place_with(calendar, wall, 0, 0)
+    }
+
+    fn place_with(calendar: &Calendar, wall: u64, floor: u64, leap: u64) -> Result<u64, Unplaced> {
+        let [floor, leap, latest] = [floor, leap, 9_000].map(|seconds| Timestamp::from_tick(seconds * SECOND));
+        calendar.place(wall * SECOND, History { floor, leap, latest }).map(|at| at.tick() / SECOND)
     }
 
     fn twice(first: u64, last: u64) -> Result<u64, Unplaced> {
@@ -165,6 +201,28 @@ mod tests {
         assert_eq!(place(&calendar, 999), Err(Unplaced::Early));
         let placed = [1_050, 1_500, 2_050, 2_151, 2_201, 1 << 40].map(|wall| place(&calendar, wall).unwrap());
         assert_eq!(placed, [51, 102, 152, 5_050, 5_101, 9_000]);
+    }
+
+    #[test]
+    fn a_time_that_a_leaders_clock_has_jumped_over_is_refused() {
+        let [calendar, _] = calendars(&[(1_000, 1, 100), (1_160, 101, 100)]);
+        assert_eq!([1_050, 1_130, 1_170].map(|wall| place(&calendar, wall)), [Ok(51), Err(Unplaced::Skipped), Ok(111)]);
+    }
+
+    /// An open bug. The first leader's clock is a minute behind, so it was at tick 71 that the right one showed that time.
+    #[test]
+    #[should_panic(expected = "it passes for an outage")]
+    fn so_is_one_between_the_clocks_of_two_leaders() {
+        let [_, calendar] = calendars(&[(1_000, 1, 100), (1_160, 101, 100)]);
+        assert!(matches!(place(&calendar, 1_130), Ok(71) | Err(_)), "it passes for an outage");
+    }
+
+    /// It logged one reading for a skip, as a new leader does. Only a restore's leap is in the map.
+    #[test]
+    fn a_leap_that_0_5_0_has_made_refuses_no_time_for_longer_than_its_history() {
+        let [_, calendar] = calendars(&[(1_000, 1, 100), (1_100, 5_000, 100)]);
+        assert_eq!([1_050, 1_150].map(|wall| place_with(&calendar, wall, 0, 5_000)), [Ok(51), Ok(5_050)]);
+        assert_eq!(place_with(&calendar, 1_150, 5_001, 0), Ok(5_050));
     }
 
     #[test]

@@ -2,7 +2,7 @@
 //!
 //! Invariant: it gives a timestamp for a time of day only if no shard has it in an [`Undated`] stretch, or with the advice to ask them.
 
-use super::calendar::{Reading, Unplaced};
+use super::calendar::{History, Reading, Unplaced};
 use super::{Effect, Leader};
 use leasehold_machine::contract::Context;
 use leasehold_proto::*;
@@ -18,9 +18,9 @@ const SKEW_MICROS: u64 = 500_000;
 impl Leader {
     pub(super) fn read_wall_clock(&mut self, cx: &Context) -> Option<u64> {
         let look = Reading { wall: self.wall_clock?(cx.micros), at: self.oracle.reading(cx.micros) };
-        let is_steady = self.wall_offset.is_steady(look.wall, cx.micros);
+        let pace = self.wall_offset.pace(look.wall, cx.micros);
         if self.unsafe_recovery.is_none() {
-            for reading in self.calendar.news(look, is_steady) {
+            for reading in self.calendar.news(look, pace) {
                 self.calendar.add(reading, self.consumers.floor());
                 self.effects.push(Effect::Calendar(reading, self.consumers.floor()));
             }
@@ -61,7 +61,9 @@ impl Leader {
 
     fn find_time(&self, wall: u64) -> Response {
         let is_dated = |at, shard| self.dated.get(&(shard as GroupId)).is_some_and(|dated| dated.contains(&at));
-        match self.calendar.place(wall, self.timeline.latest()).map(|at| self.unless_unreadable(at)) {
+        let history =
+            History { floor: self.consumers.floor(), leap: self.map.restored.0.at, latest: self.timeline.latest() };
+        match self.calendar.place(wall, history).map(|at| self.unless_unreadable(at)) {
             Ok(Response::Readable(at)) if !(0..self.map.shards.len()).all(|it| is_dated(at, it)) => {
                 Response::MayBeUndated(format::New(at))
             }
