@@ -72,9 +72,7 @@ async fn a_consumer_that_came_to_the_new_cluster_before_the_restore_is_told_too(
     come_early(shared, &["restore", &backup, "--prefix", "outbox/"]).await;
 }
 
-/// An open bug.
 #[tokio::test(flavor = "multi_thread")]
-#[should_panic(expected = "its cursor passes for a commit")]
 async fn so_is_one_that_has_acknowledged_its_own_cursor_by_hand() {
     let (old, new) = (Site::start(1, 1), Site::start(1, 1));
     let (backup, db) = (back_up(&old), connect(&new).await);

@@ -782,6 +782,16 @@ mod tests {
         assert_eq!(begins, [Some(place(2 * HOUR)), None, None, Some(place(3 * HOUR))]);
     }
 
+    /// An open bug.
+    #[test]
+    #[should_panic(expected = "they pass for its commits")]
+    fn a_name_that_has_handled_only_the_rows_of_a_restore_by_0_5_0_is_lost() {
+        let mut consumers = with(&[("early", HOUR)]);
+        advance(&mut consumers, "early", 3 * HOUR, 3 * HOUR);
+        consumers.notice_restore(at(2 * HOUR));
+        assert_eq!(open(&mut consumers, "early", None, 4 * HOUR), None, "they pass for its commits");
+    }
+
     #[test]
     fn a_run_that_begins_past_its_bookmark_shows_no_commit_and_hides_none() {
         for has_format_9 in [true, false] {

@@ -21,6 +21,8 @@ pub struct Consumer(Arc<Shared>);
 struct Shared {
     client: Client,
     subscription: Mutex<Subscription>,
+    /// The watch has had no commit from where it began up to this.
+    quiet_until: Mutex<Option<Cursor>>,
     began: BootInstant,
     has_news: Notify,
 }
@@ -48,7 +50,13 @@ impl Client {
 impl Consumer {
     pub(super) fn new(client: &Client, subscription: Subscription) -> Consumer {
         let (client, subscription) = (client.clone(), Mutex::new(subscription));
-        Consumer(Arc::new(Shared { client, subscription, began: BootInstant::now(), has_news: Notify::new() }))
+        Consumer(Arc::new(Shared {
+            client,
+            subscription,
+            quiet_until: Mutex::default(),
+            began: BootInstant::now(),
+            has_news: Notify::new(),
+        }))
     }
 
     pub(super) fn register(self) -> Consumer {
@@ -75,13 +83,14 @@ impl Consumer {
     /// Says that all up to `cursor` has been handled, and returns once the cluster has recorded that. If it fails, an open
     /// watch goes on trying. Once the watch has been dropped and another has opened under its name, it fails as [`Error::Invalid`].
     pub async fn acknowledge(&self, cursor: Cursor) -> Result<()> {
-        self.handled(cursor, Some(cursor))?;
+        self.acknowledge_later(cursor)?;
         self.report_until(|subscription| subscription.is_confirmed(cursor)).await
     }
 
     /// The same without waiting: an open watch tells the cluster within a second.
     pub fn acknowledge_later(&self, cursor: Cursor) -> Result<()> {
-        self.handled(cursor, Some(cursor))
+        let is_quiet = self.0.quiet_until.lock().is_some_and(|until| cursor.place() <= until.place());
+        self.handled(cursor, (!is_quiet).then_some(cursor))
     }
 
     /// The timestamp of the cluster's last answer about its name.
@@ -106,6 +115,10 @@ impl Consumer {
 
     pub(super) fn given(&self, cursor: Cursor, last_commit: Option<Cursor>) -> Result<()> {
         self.0.subscription.lock().given(cursor, last_commit)
+    }
+
+    pub(super) fn had_no_commit_until(&self, cursor: Cursor) {
+        *self.0.quiet_until.lock() = Some(cursor);
     }
 
     pub(super) fn reached_present(&self) {

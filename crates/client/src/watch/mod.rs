@@ -144,6 +144,9 @@ impl Watch {
             self.read = self.reader.cursor();
             let (commits, is_current) = self.receive().await?;
             self.unread = commits.into();
+            if self.unread.is_empty() && self.last_commit.is_none() {
+                self.consumer.had_no_commit_until(self.cursor());
+            }
             if is_current {
                 self.consumer.reached_present();
             }
