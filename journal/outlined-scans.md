@@ -21,7 +21,7 @@ So one of three things must go: that both handles are alike, that the key is era
 | **Outlines in place of the seal, if the hold publishes** | Chosen. Both handles read the same bytes |
 
 An outline has a hash of the common beginning of a scan's bounds, and the next byte of each. Keys that were read or found are hashes, as they were inside the seal.
-A get and a whole prefix are exact. Any other scan is rounded outwards, and a page of a prefix never beyond that prefix.
+A get and a whole prefix are exact, [however many pages it took](bugs/outline-refuses-prefix-readers.md). Any other scan is rounded outwards, and a page of a prefix never beyond that prefix.
 
 A key in the rounded part has only *perhaps* been read. My first sketch let that count like any read. A later owner's rounded scan would then have lifted the guard of a row that an earlier one had really read, and that has changed in between.
 So it guards only a row that no sure read has.

@@ -40,12 +40,14 @@ impl Read {
     }
 
     /// Whether it is a scan that has a longer bound which begins as the key does, up to the first byte in which its bounds differ.
+    /// A prefix is exact.
     fn is_rounded_at(&self, key: &Key) -> bool {
         let Seen::Range { start, end, limit, order, rows } = &self.seen else { return false };
         let edge = rows.last().filter(|_| rows.len() >= *limit).map(|(last, _)| order.edge_after(last));
         let (start, end) = order.passed((start.clone(), end.clone()), edge);
         let kept = 1 + start.iter().zip(end.iter().flatten()).take_while(|(one, other)| one == other).count();
-        [&start].into_iter().chain(&end).any(|bound| bound.len() > kept && key.starts_with(&bound[..kept]))
+        end != leasehold_proto::prefix_end(&start)
+            && [&start].into_iter().chain(&end).any(|bound| bound.len() > kept && key.starts_with(&bound[..kept]))
     }
 }
 

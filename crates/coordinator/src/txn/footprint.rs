@@ -212,7 +212,7 @@ impl Footprint {
 
     /// Drops the bounds of its scans.
     pub fn outline_ranges(&mut self) {
-        for outline in self.ranges.drain(..).map(Outline::from) {
+        for outline in outline::join_pages(std::mem::take(&mut self.ranges)).map(Outline::from) {
             self.outlines.0.retain(|earlier| !outline.repeats(earlier));
             self.outlines.0.push(outline);
         }
@@ -377,6 +377,25 @@ mod tests {
             let guards =
                 [unchanged(at, false), unchanged(at, true), unchanged(at, false), unchanged(10, true), Expect::Any];
             assert_eq!(keys.each_ref().map(|key| footprint.guard(key)), guards);
+        }
+    }
+
+    #[test]
+    fn a_prefix_that_is_read_in_pages_is_outlined_exactly() {
+        let (mut footprint, refunded, own) = (Footprint::default(), Key::from("seat/25"), Key::from("seat/31"));
+        let forwards = [("seat/", "seat/10\0"), ("seat/10\0", "seat/20\0"), ("seat/20\0", "seat0")];
+        let backwards = [("seat/21", "seat0"), ("seat/11", "seat/21"), ("seat/", "seat/11")];
+        for (at, pages, is_sold) in [(10, forwards, true), (20, backwards, false), (30, forwards, false)] {
+            for (start, end) in pages {
+                let is_last = end == "seat0";
+                let present = (is_last && is_sold).then_some(&refunded[..]);
+                let written = Vec::from_iter(is_last.then(|| own.clone()));
+                footprint.add_range((&start.into(), &Some(end.into())), &written, present.into_iter());
+            }
+            footprint.outline_ranges();
+            footprint.hand_on(Timestamp(at));
+            let guards = [&refunded, &own, &"seat".into()].map(|key| footprint.guard(key));
+            assert_eq!(guards, [unchanged(at, is_sold), Expect::Any, Expect::Any]);
         }
     }
 

@@ -8,8 +8,9 @@
 //! and the rows that it found, and perhaps any other `seat/B…`.
 
 use super::{ITEM_BYTES, Range, hash};
-use leasehold_proto::{Key, Timestamp};
+use leasehold_proto::{Key, Timestamp, prefix_end};
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -41,10 +42,44 @@ fn rank(key: &[u8], position: usize) -> u16 {
 
 const ABOVE_ALL_RANKS: u16 = 257;
 
+/// Makes one range of those in which an owner has read a whole prefix, so that the bounds between them are not rounded.
+pub(super) fn join_pages(ranges: Vec<Range>) -> impl Iterator<Item = Range> {
+    let by_start = BTreeMap::from_iter(ranges.iter().enumerate().map(|(index, it)| ((it.at, it.start.clone()), index)));
+    let mut ranges = Vec::from_iter(ranges.into_iter().map(Some));
+    for first in 0..ranges.len() {
+        let Some(Range { start, end, at, .. }) = &ranges[first] else { continue };
+        let (whole, mut reached, mut pages) = (prefix_end(start), end, Vec::new());
+        while let Some(edge) = reached.as_ref().filter(|edge| edge.starts_with(start))
+            && let Some(&next) = by_start.get(&(*at, edge.clone()))
+            && let Some(page) = ranges[next].as_ref().filter(|page| page.end.as_ref().is_none_or(|end| edge < end))
+        {
+            reached = &page.end;
+            pages.push(next);
+        }
+        if *reached == whole {
+            ranges[first] =
+                [first].into_iter().chain(pages).filter_map(|it| ranges[it].take()).reduce(|mut all, page| {
+                    all.end = page.end;
+                    all.written.extend(page.written);
+                    all.present.extend(page.present);
+                    all
+                });
+        }
+    }
+    ranges.into_iter().flatten()
+}
+
 impl From<Range> for Outline {
-    fn from(Range { start, end, written, at, present }: Range) -> Outline {
-        let stem_bytes = start.iter().zip(end.iter().flatten()).take_while(|(one, other)| one == other).count();
+    fn from(Range { start, end, written, at, mut present }: Range) -> Outline {
+        let bounds = xxh3_64_with_seed(&start, u64::from_le_bytes(hash(end.as_deref().unwrap_or_default())));
+        // The end of such a prefix has carried into an earlier byte.
+        let (stem_bytes, end) = if start.ends_with(&[255]) && end == prefix_end(&start) {
+            (start.len(), None)
+        } else {
+            (start.iter().zip(end.iter().flatten()).take_while(|(one, other)| one == other).count(), end)
+        };
         let (low, high) = (rank(&start, stem_bytes), end.as_ref().map_or(ABOVE_ALL_RANKS, |end| rank(end, stem_bytes)));
+        present.sort_unstable();
         let goes_on = |bound: &Key| u16::from(bound.len() > stem_bytes + 1);
         let mut written = Vec::from_iter(written.iter().map(|key| hash(key)));
         written.sort_unstable();
@@ -53,8 +88,7 @@ impl From<Range> for Outline {
             stem_bytes,
             sure: low + goes_on(&start)..high,
             possible: low..high + end.as_ref().map_or(0, goes_on),
-            bounds: xxh3_64_with_seed(&start, u64::from_le_bytes(hash(end.as_deref().unwrap_or_default())))
-                .to_le_bytes(),
+            bounds: bounds.to_le_bytes(),
             written,
             present,
             at,
@@ -94,7 +128,7 @@ fn an_outline_is_never_wrong_and_is_exact_for_a_prefix() {
     let keys = Vec::from_iter(keys.map(Key::from));
     for (start, end) in keys.iter().flat_map(|start| keys.iter().map(Some).chain([None]).map(move |end| (start, end))) {
         let (start, end) = (start.clone(), end.cloned());
-        let is_prefix = start.last() != Some(&255) && end == leasehold_proto::prefix_end(&start);
+        let is_prefix = end == prefix_end(&start);
         let range = Range { start, end, written: Vec::new(), at: Timestamp(10), present: Vec::new() };
         let outline = Outline::from(range.clone());
         for key in keys.iter().filter(|_| range.end.as_ref().is_none_or(|end| range.start < end)) {
