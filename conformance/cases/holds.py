@@ -289,6 +289,21 @@ def a_resumers_rollback_says_that_its_unanswered_call_took_effect(w: World, call
     assert w.db.get(w.key) == "ann"
 
 
+@case(call=["detach", "publish"], first=["lock", "token"])
+def a_late_answer_vouches_for_no_hold_that_max_hold_has_ended(w: World, call: str, first: str) -> None:
+    app = w.client(way := w.proxy(), lease_ms=LONG_MS, timeout_ms=LONG_MS)
+    txn = app.transaction(max_hold_ms=2000)
+    # On a busy machine, an earlier call may be the one that fails.
+    with fails("expired"):
+        _ = txn.lock([w.key]) if first == "lock" else txn.token()
+        way.cut("replies")
+        answer = later(txn.detach, 600_000, {w.key: "held"} if call == "publish" else None)
+        time.sleep(2.5)
+        w.db.run(lambda other: other.lock([w.key]))
+        way.heal()
+        answer.result()
+
+
 @case(call=["detach", "publish", "extend"], late_ms=[3500, 6500])
 def a_late_answer_vouches_for_no_hold_that_has_run_out(w: World, call: str, late_ms: int) -> None:
     """The ttl is 6 s. An answer that has used up half of it is followed by another call."""

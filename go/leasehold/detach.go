@@ -93,9 +93,9 @@ func (t *Txn) publish(ctx context.Context, request *pb.Request) (string, error) 
 	return answer.GetHandle(), t.check(answer)
 }
 
-// confirm starts the ttl again if half of it may have gone.
+// confirm starts the ttl again if half of it may have gone, or all of MaxHold.
 func (t *Txn) confirm(ctx context.Context, handle string, ttlMs uint32, began time.Time) error {
-	if until(began.Add(duration(ttlMs)/2)) > 0 {
+	if until(began.Add(duration(ttlMs)/2)) > 0 && !t.link.hasUsedMaxHold() {
 		return nil
 	}
 	err := t.insist(ctx, func(ctx context.Context) error {

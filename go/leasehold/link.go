@@ -46,7 +46,7 @@ func (l *link) exchange(ctx context.Context, messages []*pb.Request, patience ti
 	switch messages[len(messages)-1].Call.(type) {
 	case *pb.Request_Commit:
 		l.isCommitting = true
-	case *pb.Request_Lock, *pb.Request_Take:
+	case *pb.Request_Lock, *pb.Request_Take, *pb.Request_Token:
 		l.firstLockAt = cmp.Or(l.firstLockAt, time.Now())
 	}
 	l.mu.Unlock()

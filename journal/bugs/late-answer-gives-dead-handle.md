@@ -18,3 +18,12 @@ The coordinator started a late ttl again only once it had lost a second, so in R
 It now does so once half the ttl may have gone, if that is less, and fails if the answer to that leaves nothing. A detach whose ttl is shorter than a round trip therefore fails.
 
 The fear was that the judges of the seeds and `chaos`, which detach for 1 to 200 ms, would have to change. Neither did. The test is `a_detach_whose_ttl_is_under_a_second_gives_no_handle_that_has_run_out`.
+
+## A hold that `max_hold` ends
+
+Another tester, also a model, gave a transaction a `max_hold` of 2 s, a ttl of 600 s and an answer that took 3 s. The thin clients compared that only with the ttl, and gave a dead handle.
+They now also follow a `detach` with `extend` once the transaction's own `max_hold` may have passed. Go and Java count that from a request for the token too, since it opens the record.
+The test is `holds.a_late_answer_vouches_for_no_hold_that_max_hold_has_ended`.
+
+**Open.** A resumer's client does not know the hold's `max_hold`, so its late `detach` still gives such a handle. By its code, so does Rust's if the answer takes under a second.
+The detach's answer should carry the time that is left, as that of `extend` does. Until then, `extend` before charging a card. The test is `a_resumers_late_answer_vouches_for_no_hold_that_max_hold_has_ended`.

@@ -22,6 +22,7 @@ export class Link {
   resumed: pb.Resumed | undefined;
   waited: pb.Waited | undefined;
   readonly #options: pb.Options;
+  readonly #began = now();
   #stream: Stream | undefined;
   #wasAnswered = false;
   #isClosed = false;
@@ -40,6 +41,10 @@ export class Link {
 
   get lockWaitMs(): number | undefined {
     return this.#options.lockWaitMs;
+  }
+
+  get mayHaveUsedMaxHold(): boolean {
+    return now() >= this.#began + Number(this.#options.maxHoldMs ?? Infinity);
   }
 
   get isSerializable(): boolean {

@@ -323,9 +323,9 @@ export class Transaction {
     throw new Unavailable(`${who} has given the hold up, but it may still be there`, { transient: true });
   }
 
-  /** Starts the ttl again if half of it may have gone. */
+  /** Starts the ttl again if half of it may have gone, or all of `maxHoldMs`. */
   async #confirm(handle: string, ttlMs: number, began: number): Promise<void> {
-    if (now() < began + ttlMs / 2) return;
+    if (now() < began + ttlMs / 2 && !this.#link.mayHaveUsedMaxHold) return;
     await this.#link.gateways.extend({ handle, ttlMs }).catch((error: unknown) => {
       // Somebody has found it, or had its handle beforehand.
       if (!(error instanceof AlreadyCommitted || error instanceof HandleReplaced)) throw error;

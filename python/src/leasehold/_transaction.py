@@ -436,8 +436,8 @@ class Transaction:
         return _check(answer).handle
 
     async def _confirm(self, handle: str, ttl_ms: int, began: float) -> None:
-        """Starts the ttl again if half of it may have gone."""
-        if now() < began + ttl_ms / 2000:
+        """Starts the ttl again if half of it may have gone, or all of `max_hold`."""
+        if now() < began + ttl_ms / 2000 and not self._link.may_have_used_max_hold:
             return
         self._busy = True
         try:

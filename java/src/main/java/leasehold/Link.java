@@ -101,7 +101,7 @@ final class Link {
 
     /** Sends a call with the buffered writes. It fails only if the stream has, which ends the transaction. */
     Response exchange(List<Write> writes, Request.Builder call, long patienceMs) {
-        if (firstLockAt == null && (call.hasLock() || call.hasTake())) firstLockAt = Moment.now();
+        if (firstLockAt == null && (call.hasLock() || call.hasTake() || call.hasToken())) firstLockAt = Moment.now();
         List<Request> messages = messagesOf(writes, call);
         Response answer = stream == null ? begin(messages) : take(stream.exchange(messages, patienceMs, patienceMs));
         wasAnswered = true;

@@ -211,9 +211,9 @@ final class Session {
         return check(answer).getHandle();
     }
 
-    /** Starts the ttl again if half of it may have gone. */
+    /** Starts the ttl again if half of it may have gone, or all of the longest hold. */
     private void confirm(String handle, int ttlMs, Moment began) {
-        if (began.plus(ttlMs / 2).leftMs() > 0) return;
+        if (began.plus(ttlMs / 2).leftMs() > 0 && !link.hasUsedMaxHold()) return;
         try {
             unlocked(() -> link.pool.extend(handle, ttlMs));
         } catch (AlreadyCommitted | HandleReplaced e) {
@@ -249,7 +249,8 @@ final class Session {
         }
         if (ofWork instanceof LeaseholdException own && (commitTs != 0 || state == State.DETACHED)) throw own.asFinal();
         if (ofWork instanceof Expired own && link.hasUsedMaxHold()) throw own.asFinal();
-        boolean isGivenUpByAnother = locked(() -> !Set.of(Thread.currentThread()).containsAll(givenUpBy));
+        boolean isGivenUpByAnother =
+                locked(() -> !Set.of(Thread.currentThread()).containsAll(givenUpBy));
         if (ofWork instanceof LeaseholdException own && isGivenUpByAnother) throw own.asFinal();
     }
 
