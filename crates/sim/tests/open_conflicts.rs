@@ -121,3 +121,18 @@ fn available_counts_no_lapsed_basket_behind_a_cut_however_many_others_there_are(
     assert!(is_right(10));
     assert!(is_right(1_024), "her reservation counts");
 }
+
+/// journal/bugs/one-try-hides-lapsed-seats.md.
+#[test]
+#[should_panic(expected = "she conflicts")]
+fn a_fruitless_try_hides_no_seat_once_all_baskets_have_lapsed() {
+    let locks = |first_try| {
+        tell(&format!(
+            "ann: scan seat; bob: lock seat/A1; bob: detach 5s seat/A1=held; cat: lock seat/A2; cat: detach 1s seat/A2=held; \
+            advance 3s; {first_try}advance 5s; ann: lock seat/A1=free"
+        ))
+        .contains("ann: holds seat/A1")
+    };
+    assert!(locks(""));
+    assert!(locks("ann: take 1 of seat/A1=free seat/A2=free; "), "she conflicts");
+}
