@@ -56,6 +56,8 @@ TypeScript looks for the block in an asynchronous stack trace, which stops at a 
 | As the rollback is called | Simplest. But a watchdog in a `Promise.race` would count as the work, so a payment that won during its rollback would be reported as a sale |
 | **As it ends, once for each handler** | Chosen. It takes a subclass of `Promise`, since `await` calls no `then` of a plain one |
 
+That catches only a payment that wins during the rollback. One that wins after it [is still reported as a sale](bugs/raced-watchdog-passes-for-the-work.md).
+
 ## Clients of 0.5.0 at a new gateway
 
 They send no `cancel`, so a grant that crosses their cancellation is kept for a lease. An independent tester, which is a model, ran 30 goroutines on one row for 20 s, with deadlines of 250 ms, twice:

@@ -244,3 +244,31 @@ left.lock([key + "left"]) if style == "threads" else asyncio.run(hold())
     assert (ended.returncode, ended.stderr) == (0, "")
     with db.transaction() as txn:
         assert txn.lock([key, key + "left"]) == [b"ann", None]
+
+
+@pytest.mark.parametrize("call", ["rollback", "give_back"])
+@pytest.mark.parametrize("then", ["returns", "fails", "is_cancelled"])
+def test_a_rollback_that_the_work_has_only_passed_to_a_task_is_its_own(
+    cluster: Cluster, db: leasehold.Client, key: str, call: str, then: str
+) -> None:
+    rollbacks = list[asyncio.Task[None]]()
+
+    async def decline(txn: leasehold.aio.Transaction) -> None:
+        await txn.lock([key])
+        txn.put(key, "ann")
+        rollbacks.append(asyncio.create_task(getattr(txn, call)()))
+        if then == "fails" and len(rollbacks) == 1:
+            raise leasehold.Unavailable("the bank is away", transient=True)
+        if then == "is_cancelled" and (task := asyncio.current_task()):
+            rollbacks[0].cancel()
+            task.cancel()
+
+    async def main() -> None:
+        async with leasehold.aio.Client(cluster.gateway, lease=600) as app:
+            with pytest.raises(asyncio.CancelledError) if then == "is_cancelled" else contextlib.nullcontext():
+                await asyncio.create_task(app.run(decline))
+            await asyncio.wait(rollbacks)
+            await asyncio.to_thread(eventually, lambda: not cluster.locks(key))
+
+    asyncio.run(main())
+    assert (len(rollbacks), db.get(key)) == (2 if then == "fails" else 1, None)

@@ -95,6 +95,17 @@ async function follow(plan: unknown, txn: lh.Transaction): Promise<unknown> {
       await Promise.race([payment, watchdog]);
       return sleep(500);
     }
+    case "slow_task": {
+      // The payment wins after the rollback, while the watchdog sends an alert.
+      const paid = new AbortController();
+      const watchdog = async () => {
+        await sleep(50);
+        await txn.rollback();
+        paid.abort();
+        await sleep(600_000, null, { ref: false });
+      };
+      return Promise.race([once(paid.signal, "abort"), watchdog()]);
+    }
     case "timer":
       return new Promise<void>((fired) => setTimeout(() => void txn.rollback().then(() => fired()), 50));
     case "cancelled_task":

@@ -111,6 +111,8 @@ class Transaction:
         self._committing = asyncio.Lock()
         self._doomed = False
         """Another thread has given a call up, and the loop may not have heard yet."""
+        self._has_made_rollback = False
+        """A `rollback` or `give_back` has been called, and may be in a task that has not begun."""
         self._given_up_by: set[Caller] = set()
         """Those whose `rollback` or `give_back` has begun."""
         self._left_by: Caller | None = None
@@ -126,6 +128,13 @@ class Transaction:
     async def __aexit__(
         self, kind: type[BaseException] | None, error: BaseException | None, trace: TracebackType | None
     ) -> None:
+        try:
+            if self._has_made_rollback:
+                # Lets that task begin.
+                await asyncio.sleep(0)
+        except asyncio.CancelledError as cancellation:
+            await self._leave(cancellation, self._leaver())
+            raise
         await self._leave(error, self._leaver())
 
     async def get(self, key: Data) -> bytes | None:
@@ -304,6 +313,7 @@ class Transaction:
         It also ends a hold that it has resumed. Only that can fail, and then the hold has committed or still may.
         Unless the task of the transaction's block calls and awaits this or `give_back`, that block fails.
         """
+        self._has_made_rollback = True
         return self._give_up(self._roll_back, Maker())
 
     def give_back(self) -> Coroutine[None, None, None]:
@@ -311,6 +321,7 @@ class Transaction:
 
         Any other transaction is rolled back. It never fails, and does not undo a commit.
         """
+        self._has_made_rollback = True
         return self._give_up(self._give_back, Maker())
 
     async def _give_up(self, end: Callable[[], Coroutine[None, None, None]], maker: Maker) -> None:
