@@ -4,6 +4,7 @@ use super::{Findings, Promise};
 use crate::history::{Asked, History, TxnRecord};
 use crate::time::{At, MS, Micros, SECOND};
 use crate::trouble::{Timeline, Trouble};
+use rustc_hash::FxHashMap;
 
 /// Well under the second after which a shard asks about even the shortest lease.
 pub const GIVEN_BACK: Micros = 500 * MS;
@@ -12,13 +13,18 @@ pub const GIVEN_BACK: Micros = 500 * MS;
 const INHERITED: Micros = SECOND + GIVEN_BACK;
 
 pub fn check(history: &History, timeline: &Timeline, findings: &mut Findings) {
+    let asked = history.txns.iter().flat_map(|txn| &txn.asked);
+    let mut sightings = FxHashMap::from_iter(asked.map(|it| ((it.identity, &it.key), Vec::new())));
+    for look in &history.inspections {
+        for lock in look.locks.iter().flatten() {
+            sightings.get_mut(&(lock.holder, &lock.key)).into_iter().for_each(|looks| looks.push(look));
+        }
+    }
     for txn in &history.txns {
         for &Asked { ref key, identity, began, given_up } in &txn.asked {
             let due = given_up.saturating_add(GIVEN_BACK);
-            let later = &history.inspections[history.inspections.partition_point(|look| look.at < due)..];
-            for look in later {
+            for look in sightings[&(identity, key)].iter().filter(|look| look.at >= due) {
                 let (from, until) = (began.saturating_sub(SECOND), look.answered);
-                let is_stray = look.locks.iter().flatten().any(|lock| lock.key == *key && lock.holder == identity);
                 // A resumer that detaches again leaves its rows, and its shares in counters, to its hold.
                 let is_bequeathed = |heir: &TxnRecord| {
                     let has_detached = heir.hold == Some(identity) && history.detached_again(heir);
@@ -32,8 +38,7 @@ pub fn check(history: &History, timeline: &Timeline, findings: &mut Findings) {
                         .all(|&it| timeline.never(it, from, until))
                 };
                 let was_lost = |&(app, at): &(usize, Micros)| app == txn.app && (given_up..due).contains(&at);
-                if is_stray
-                    && !history.misdirected.iter().any(was_lost)
+                if !history.misdirected.iter().any(was_lost)
                     && !history.txns.iter().any(is_bequeathed)
                     && !terms.any(|(_, &elected)| (began..=until).contains(&elected) && look.at < elected + INHERITED)
                     && timeline.reached(txn.app, look.shard, from, until)
@@ -44,7 +49,9 @@ pub fn check(history: &History, timeline: &Timeline, findings: &mut Findings) {
                     findings.broken(Promise::Freed, evidence);
                 }
             }
-            later.first().into_iter().for_each(|_| findings.tally.count("judged: keys given up"));
+            if history.inspections.last().is_some_and(|look| look.at >= due) {
+                findings.tally.count("judged: keys given up");
+            }
         }
     }
 }
