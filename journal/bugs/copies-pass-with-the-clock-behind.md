@@ -20,3 +20,5 @@ My first idea was to doubt a change time before the segment's first record. That
 **Test.** `a_copy_is_recognised_although_the_clock_is_behind_its_last_record`. The simulator's disk is told whether it is a copy, so no seed could show this. The fix costs one `stat` at a start.
 
 **A second tester broke the fix.** `cp -r` of a copy from before `finalize` adds a second format file and leaves the folder's own alone, and a copy of `log/` alone touches neither. A second format file is now a sign too, and `log/` has an empty file that nothing writes. A copy of `log/` alone from 0.5.0 lacks that file. The same test has both cases.
+
+A third tester found that creating that file stopped a start on a full xfs disk. A failure is now only logged, and the file is made after the times have been read. The test is `a_node_starts_although_it_cannot_create_the_logs_witness`.

@@ -68,6 +68,7 @@ const WITNESS: &str = "witness";
 
 /// What a copy has done to the files that the node never writes. It only renames them, and gives them earlier modification times.
 pub struct Traces {
+    witness: PathBuf,
     rewritten: Vec<PathBuf>,
     added: Vec<PathBuf>,
 }
@@ -75,12 +76,11 @@ pub struct Traces {
 impl Traces {
     pub fn find(folder: &Path, format: &FormatFile) -> Result<Traces> {
         let (witness, mut rewritten) = (folder.join(WITNESS), Vec::new());
-        File::options().append(true).create(true).open(&witness).writing(&witness)?;
-        for path in [format.path(), witness] {
+        for path in [format.path(), witness.clone()].into_iter().filter(|it| it.exists()) {
             let Times { born, modified, changed } = times(&path)?;
             rewritten.extend((modified == changed && born.is_some_and(|born| born != changed)).then_some(path));
         }
-        Ok(Traces { rewritten, added: format.strays() })
+        Ok(Traces { witness, rewritten, added: format.strays() })
     }
 
     pub fn are_any(&self) -> bool {
@@ -89,6 +89,10 @@ impl Traces {
 
     /// Once the log has the finding. The format file's time is also the last purge's, which the copy may lack.
     pub fn clear(self) -> Result<()> {
+        // A node must start on a full disk, and the next start tries again.
+        if let Err(error) = File::options().append(true).create(true).open(&self.witness) {
+            tracing::warn!(%error, path = ?self.witness, "cannot create the file by which a copy of the log is known");
+        }
         for path in &self.rewritten {
             File::open(path).and_then(|it| it.set_modified(UNIX_EPOCH).and_then(|()| it.sync_all())).writing(path)?;
         }

@@ -46,6 +46,7 @@ pub fn recover(folder: &Path, segment_bytes: usize, format: &FormatFile) -> Resu
     let traces = Traces::find(folder, format)?;
     let Some(Log { index, files, newest, written, spares }) = read(folder)? else {
         let tail = Tail::empty(Segment::prepare(folder, 0, segment_bytes, None)?);
+        traces.clear()?;
         return Ok(Found { index: Index::default(), files: 0..1, tail, spares: Vec::new(), is_overwritten: false });
     };
     let mut spares = spares.iter().map(Contents::open_for_writing).collect::<Result<Vec<_>>>()?;

@@ -183,6 +183,17 @@ fn a_copy_is_recognised_although_the_clock_is_behind_its_last_record() {
     }
 }
 
+/// As on a full disk that an earlier release has left. A link into nowhere stands for that.
+#[test]
+fn a_node_starts_although_it_cannot_create_the_logs_witness() {
+    let root = tempfile::tempdir().unwrap();
+    write_once(root.path());
+    let witness = root.path().join("data/log/witness");
+    fs::remove_file(&witness).unwrap();
+    std::os::unix::fs::symlink("no/such/folder", &witness).unwrap();
+    assert!(Node::open(root.path()).recovered.node.is_some());
+}
+
 #[test]
 fn neither_a_start_that_writes_nothing_nor_a_rename_looks_like_a_copy() {
     let root = tempfile::tempdir().unwrap();
