@@ -14,6 +14,7 @@ import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
+from unittest import mock
 
 import grpc
 import pytest
@@ -226,6 +227,19 @@ def test_a_first_list_ends_a_connection_to_a_revoked_gateway_behind_a_balancer(t
         eventually(lambda: gc.collect() >= 0 and way.ended == way.accepted)
         db.put("seat", "ann")
         assert commit.result().writes == [(b"seat", b"ann")]
+
+
+def test_a_busy_process_does_not_look_for_long_at_a_call_that_it_doubts(monkeypatch: pytest.MonkeyPatch) -> None:
+    looks = list[object]()
+
+    def is_trusted(channel: object, _: object) -> bool:
+        time.sleep(0.2)
+        looks.append(channel)
+        return False
+
+    monkeypatch.setattr(_peers, "_channels_to", lambda _: [{"ref": 1}])
+    monkeypatch.setattr(_peers, "_is_trusted", is_trusted)
+    assert not asyncio.run(_peers.are_trusted("gateway", mock.Mock())) and len(looks) == 5
 
 
 def test_a_first_list_ends_a_transaction_at_a_revoked_gateway_that_is_stopping(theft: Theft) -> None:

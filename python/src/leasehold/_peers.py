@@ -10,12 +10,13 @@ import contextlib
 import importlib
 import json
 import ssl
+import time
 from typing import Any
 
 from leasehold._tls import Tls
 
-_LOOKS, _PAUSE_SECONDS = 25, 0.02
-"""gRPC's counts disagree for a moment while a call begins or ends."""
+_FEWEST_LOOKS, _PAUSE_SECONDS, _PATIENCE_SECONDS = 5, 0.02, 0.5
+"""gRPC's counts disagree for a moment while a call begins or ends. In a busy process each pause is far longer."""
 
 
 async def are_trusted(target: str, tls: Tls) -> bool:
@@ -23,7 +24,8 @@ async def are_trusted(target: str, tls: Tls) -> bool:
     with contextlib.suppress(ImportError, AttributeError, LookupError, TypeError, ValueError):
         if not (doubted := _channels_to(target)):
             return False
-        for _ in range(_LOOKS):
+        looks, deadline = 0, time.monotonic() + _PATIENCE_SECONDS
+        while (looks := looks + 1) <= _FEWEST_LOOKS or time.monotonic() < deadline:
             if not (doubted := [channel for channel in doubted if not _is_trusted(channel, tls)]):
                 return True
             await asyncio.sleep(_PAUSE_SECONDS)
