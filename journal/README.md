@@ -64,6 +64,7 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 - [congested-links](congested-links.md): A follower replaces a congested leader after proving its own link.
 - [one-owner-of-health](one-owner-of-health.md): One module judges a node's health and picks a successor.
 - [steal-time](steal-time.md): A leader steps down if its host keeps taking its processor time.
+- [cost-of-the-fixes](cost-of-the-fixes.md): The fixes since 0.5.0, timed against it.
 - [no-zone-commits-alone](no-zone-commits-alone.md): A lost zone's replicas stay missing until an operator gives the zone up.
 - [revocation-by-lookup](revocation-by-lookup.md): A verified certificate is looked up in all the lists that the process has seen.
 - [regions](regions.md): The operator lists the zones that should lead, and distance is no slowness.
