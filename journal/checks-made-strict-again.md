@@ -72,3 +72,9 @@ The first three fail at deb4108e, and pass there with only the judges changed.
 | `sick` 40054914 | It is as [its row](bugs/seeds-that-fail.md#open) says, and is now a known issue |
 | `sick` 7000004 | It failed only on a trial build that had no budget for broadcasts, and passes at deb4108e |
 | 113,766 refusals as `leader_link` in `bench handoff` | Not repeated. That machine had a load of 70 on 32 cores, and full processors do give that cause |
+
+## Still open
+
+- The `customer` shape never ended because the judge of stray locks was quadratic. With that mended, seeds 0 and 1 pass, in 500 s.
+- Six planted bugs escape their tests. Five guard against what only a cluster of format 7 could do, and those tests have gone: `given_up_leader_is_not_told`, `fence_is_noted_once`, `given_up_oracle_is_advanced`, `operators_clock_dates_a_repair` and `finalize_waits_for_no_peer`. Their mechanisms need a new test, or deleting. The sixth is `cut_zone_counts_as_congested`.
+- `regions` 1046 fails with a congested leader, and has not been traced.

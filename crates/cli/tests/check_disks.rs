@@ -331,10 +331,16 @@ fn every_commit_outlives_the_death_of_all_nodes() {
 /// Damages every file of B whose path has this part.
 fn b_is_damaged(part: &str, damage: fn(&std::path::Path, &mut SmallRng) -> std::io::Result<u64>) {
     let mut shop = Shop::open();
+    let is_meant = |file: &PathBuf| file.to_string_lossy().contains(part);
+    // Tables are written in the background.
+    let start = Instant::now();
+    while start.elapsed() < PATIENCE && !disks::files_in_use(&shop.folder(B)).is_ok_and(|it| it.iter().any(is_meant)) {
+        std::thread::sleep(Duration::from_millis(50));
+    }
     shop.assert_heals();
     shop.cluster.kill(B);
     let mut files = disks::files_in_use(&shop.folder(B)).unwrap();
-    files.retain(|file| file.to_string_lossy().contains(part));
+    files.retain(is_meant);
     assert!(!files.is_empty(), "B has no file with {part} in its path");
     let mut rng = SmallRng::seed_from_u64(19);
     for file in files {
