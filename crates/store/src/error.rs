@@ -95,6 +95,8 @@ impl<T> At<T> for lsm_tree::Result<T> {
             ChecksumMismatch { .. } | InvalidHeader(_) | InvalidTag(_) => {
                 Err(damaged(path, "a block fails its checksum"))
             }
+            // So it does with the table of contents. A table is opened only once its footer has shown it to be ours.
+            Unrecoverable => Err(damaged(path, "its table of contents cannot be read")),
             other => Err(unknown(path, other)),
         })
     }

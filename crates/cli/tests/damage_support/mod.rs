@@ -170,7 +170,16 @@ impl Site {
     #[track_caller]
     pub fn scrub(&self) -> u64 {
         let report = self.report(&["scrub", "--wait", "60s"]);
-        assert_eq!(report["ok"], true, "{report}");
+        let last_words = |node| {
+            let log = fs::read_to_string(&self.cluster.node(node).log).unwrap();
+            Vec::from_iter(log.lines().rev().take(5).map(str::to_owned))
+        };
+        assert_eq!(
+            report["ok"],
+            true,
+            "{report} {:#?}",
+            Vec::from_iter((0..self.cluster.node_count()).map(last_words))
+        );
         report["mended"].as_u64().unwrap()
     }
 }
