@@ -265,6 +265,7 @@ pub enum Notice {
         epoch: u64,
     },
     /// The leader means to transfer the group to `node` in so many milliseconds. Advice to connect to that meanwhile, sent once.
+    /// With zero the leader hears no majority, and `node` would know of a successor. That is repeated while it lasts.
     Successor {
         group: GroupId,
         node: NodeId,

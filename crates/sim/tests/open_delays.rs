@@ -32,7 +32,6 @@ fn a_shard_comes_back_from_a_restart_on_links_that_its_heartbeats_fit() {
 
 /// journal/bugs/stalling-last-follower.md. Bob's call would wait for one stall, and so would the verdict.
 #[test]
-#[should_panic(expected = "the lock stays")]
 fn a_dead_holders_lock_is_freed_beside_an_only_follower_that_keeps_stalling() {
     let is_freed = |stall_ms: u64| {
         let stalls = format!("pause seat2 &; advance {stall_ms}ms; resume seat2 &; advance 150ms; ");

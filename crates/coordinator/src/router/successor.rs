@@ -23,11 +23,16 @@ impl Router {
     /// Each coordinator draws its own moment, in the first two thirds of that time.
     pub fn expect_successor(&mut self, group: GroupId, node: NodeId, in_ms: u16) {
         let (now, time) = (self.now, Micros::from(in_ms) * MS);
-        if self.map.replicas(group).contains(&node) && now < self.route(group).heard_at + IDLE {
-            let dial_at = Some(now + time * 2 / 3 * Micros::from(self.bucket(group)) / Micros::from(ROUTING_BUCKETS));
-            self.route(group).successor = Some(Successor { node, dial_at, expected_until: now + time + LONG });
-            self.keep_ticking();
+        if !self.map.replicas(group).contains(&node) || now >= self.route(group).heard_at + IDLE {
+            return;
         }
+        // That node is most likely away, so it gets only the question who leads.
+        if in_ms == 0 {
+            return self.send(node, Lane::Pulse, Call::new(OWN_ID, group, Request::Probe));
+        }
+        let dial_at = Some(now + time * 2 / 3 * Micros::from(self.bucket(group)) / Micros::from(ROUTING_BUCKETS));
+        self.route(group).successor = Some(Successor { node, dial_at, expected_until: now + time + LONG });
+        self.keep_ticking();
     }
 
     pub(super) fn dial_successor(&mut self, group: GroupId) {

@@ -34,6 +34,8 @@ pub(super) struct Succession {
     /// Who stands first if the leader is lost: as this replica names it, or as its leader last did. Zero is nobody.
     pub heir: NodeId,
     pub rest: Rest,
+    /// When a leader that awaits its last follower may next refer its coordinators to the third replica.
+    pub refers_at: u64,
     /// Its node was starved before it took office.
     was_starved: bool,
     /// The group has brought its queue here from another replica, and so is merely hot.
