@@ -7,7 +7,7 @@ use crate::books::{Books, Side};
 use crate::clock::{Clock, Micros};
 use crate::rows::{Run, Seats, Table};
 use leasehold::testing::Step;
-use leasehold_proto::ClusterMap;
+use leasehold_proto::{ClusterMap, GroupId, Overload, Txn};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -16,7 +16,7 @@ use std::ops::Range;
 pub const MAX_LOAD_ROWS: u64 = 1 << 20;
 
 /// Changes whenever these messages do.
-pub const VERSION: u32 = 5;
+pub const VERSION: u32 = 6;
 
 /// From the leader to a worker.
 #[derive(Debug, Serialize, Deserialize)]
@@ -31,6 +31,8 @@ pub enum Task {
         rows: Range<u64>,
         bytes: u32,
     },
+    /// [`Answer::Holds`].
+    Detach(Detach),
     /// Starts a coordinator process. Only one that is `proxied` can be cut off.
     Spawn {
         life: u32,
@@ -65,6 +67,13 @@ pub enum Task {
     AuditSeats {
         slice: u8,
     },
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Detach {
+    pub numbers: Range<u32>,
+    pub at_once: u32,
+    pub audit_every: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -143,7 +152,7 @@ pub enum Order {
     Recover,
     /// Answers once the window has closed, and all its transactions have ended and been reported.
     Finish,
-    /// Opens transactions on a scene's rows, and answers once each has come as far as `until`.
+    /// Opens transactions on a scene's rows, and answers once each has come as far as `until`. [`Answer::Holders`].
     Stage {
         scene: u32,
         txns: Vec<Calls>,
@@ -253,6 +262,10 @@ pub enum Answer {
     Findings(Findings),
     Outcomes(Outcomes),
     Nodes(Vec<String>),
+    /// Those of the staged transactions that have all their locks.
+    Holders(Vec<Txn>),
+    /// The handles of those that are to be audited, each with a time before which it must not end.
+    Holds(Vec<(String, Micros)>),
     /// It knew a node that is newer than its proxies, so it could not be cut off from all.
     KilledInstead(Micros),
 }
@@ -342,13 +355,30 @@ pub struct Tick {
     pub samples: Vec<Sample>,
     pub hot: Vec<HotAttempt>,
     pub refusals: Complaints,
-    /// Those of them that were for an overload, by cause and shard, and when the last came.
-    pub overloads: BTreeMap<(leasehold::Overload, Option<u32>), u64>,
-    pub overloaded_at: Micros,
+    /// Those of them that were for an overload, by cause and shard.
+    pub overloads: BTreeMap<(Overload, Option<GroupId>), u64>,
+    /// The others by their kind alone, and again under each shard that may have been at fault.
+    pub failures: BTreeMap<(String, Option<GroupId>), u64>,
+    /// When the last of either came.
+    pub refused_at: Micros,
     pub violations: Complaints,
     /// By a coordinator that was not cut.
-    pub leases_lost: u64,
+    pub lost_leases: Vec<LostLease>,
     pub zombie_commits: u64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LostLease {
+    pub life: u32,
+    /// Unknown if its lock call failed before it had one.
+    pub txn: Option<Txn>,
+    pub began: Micros,
+    /// When its client first knew of the loss, to within a second.
+    pub noticed: Micros,
+    /// Between those two, the longest time without an answer from any replica of its primary.
+    pub silence: Option<Micros>,
+    /// And the longest for which the coordinator itself stood still.
+    pub own_pause: Micros,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -127,6 +127,41 @@ fn a_coordinator_that_knows_a_newer_node_than_its_proxies_is_killed_instead_of_c
     assert_eq!(Command::new(BINARY).args(scan).output().unwrap().stdout.lines().count(), 1000);
 }
 
+/// The node stands still from the first cut until that one's locks are overdue.
+#[test]
+fn a_night_with_outside_faults_says_whose_lease_was_lost_and_why_a_handoff_was_late() {
+    let (_turn, folder) = (turns::wait(), tempfile::tempdir().unwrap());
+    let options =
+        Options { binary: Some(BINARY.into()), nodes: 1, replicas: 1, shards: 2, ..Options::new(folder.path()) };
+    let mut cluster = Cluster::start(options).unwrap();
+    let mut night = bench(&format!(
+        "sale-night --rate 200 --accounts 1000 --secs 15 --warm-up 0 --coordinators 4 --hot-buyers 0 --outside-faults \
+         --holds 100 --json --endpoints {}",
+        cluster.endpoints()[0]
+    ));
+    let mut run = night.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut progress = BufReader::new(run.stderr.take().unwrap()).lines().map(Result::unwrap);
+    assert!(progress.any(|line| line.ends_with("coordinator 0 was killed")));
+    cluster.pause(0);
+    std::thread::sleep(Duration::from_secs(8));
+    cluster.resume(0);
+    let said = Vec::from_iter(progress).join("\n");
+    let output = run.wait_with_output().unwrap();
+    assert!(output.status.success(), "{said}");
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+
+    let (lost, late) = (report["lost_leases"].as_array().unwrap(), &report["cuts"][0]["late"]);
+    assert!(!lost.is_empty() && report["leases_lost"] == lost.len(), "{report}");
+    assert_eq!((&report["failed"]["expired"], &report["leases_lost_in_contact"]), (&report["leases_lost"], &0.into()));
+    for lease in lost {
+        assert!(number(lease, "primary") < 2.0 && number(lease, "longest_silence_ms") > 4_000.0, "{lease}");
+        assert!(number(lease, "noticed_second") - number(lease, "began_second") >= 5.0, "{lease}");
+    }
+    // The shard may end the lease before or after it answers the question that has waited.
+    assert!(late["why"] == "lock_stayed" || late["why"] == "rival_unanswered", "{report}");
+    assert_eq!(late["why"] == "lock_stayed", (0..2).any(|row| late["rows"][row]["held_at_ms"].is_number()));
+}
+
 #[test]
 fn locks_change_hands_in_the_quick_cases() {
     let report = run_locally("handoff --nodes 3 --shards 4 --case cut-holder,seat,deadlock,detached,aborted,seat-map");

@@ -80,6 +80,12 @@ impl Client {
         self.pool().drivers.iter().for_each(|driver| driver.update(&input));
     }
 
+    /// For each shard: the microseconds since any of its replicas last answered this client's first coordinator.
+    #[doc(hidden)]
+    pub fn silences(&self) -> Vec<Micros> {
+        self.pool().drivers[0].update(|state, now| state.coordinator.silences(now))
+    }
+
     /// Stops the coordinator's clock, and with it heartbeats and timeouts.
     pub fn freeze_clock(&self) {
         self.update_all(|state, now| state.clock.frozen = Some(now));

@@ -156,6 +156,11 @@ impl Coordinator {
         self.world.router.stats
     }
 
+    /// For each shard: how long ago any of its replicas last answered.
+    pub fn silences(&self, now: Micros) -> Vec<Micros> {
+        self.world.router.answered_at().map(|at| self.own_time(now).saturating_sub(at)).collect()
+    }
+
     fn own_time(&self, now: Micros) -> Micros {
         self.world.now() + now.saturating_sub(self.given)
     }

@@ -59,7 +59,8 @@ impl Coordinator {
             let value = self.db.snapshot().await?.get(Table::Accounts.key(account)).await?;
             rows::number(&value.with_context(|| format!("account {account} is missing"))?)
         };
-        let end = read.await.map_err(|error| self.note_failure(began, error)).map_or(End::Refused, |_| End::Committed);
+        let end =
+            read.await.map_err(|error| self.note_failure(began, error, [])).map_or(End::Refused, |_| End::Committed);
         self.tick.lock().samples.push(Sample::plain(Kind::Read, end, began, self.clock.now()));
     }
 

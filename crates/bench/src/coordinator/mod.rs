@@ -3,6 +3,8 @@
 //! Standard input is a socket to the worker, and standard output is the journal.
 
 mod clients;
+mod contact;
+mod failures;
 mod sale_night;
 mod staged;
 mod transact;
@@ -11,6 +13,7 @@ use crate::clock::{self, Clock, MILLISECOND, Micros};
 use crate::journal::Journal;
 use crate::link::{Callee, Ticks};
 use crate::messages::{Answer, Complaints, Drift, Job, Order, Setup, Steering, Tick, Variant, addresses};
+use crate::retry::patiently;
 use crate::rows::Run;
 use anyhow::{Context, Result};
 use leasehold::Client;
@@ -63,6 +66,7 @@ struct Coordinator {
     steering: watch::Sender<Steering>,
     /// From each warning of a cut until it was over.
     cuts: Mutex<Vec<Range<Micros>>>,
+    contact: Mutex<contact::Contact>,
     scenes: staged::Scenes,
     tasks: TaskTracker,
 }
@@ -70,7 +74,8 @@ struct Coordinator {
 impl Coordinator {
     async fn connect(setup: Setup, life: u32, ticks: Ticks) -> Result<Arc<Coordinator>> {
         // Without the library's own check, it is the shards that have to refuse a zombie.
-        let db = Client::builder().name(format!("bench-{life}")).without_lease_check().connect(setup.endpoints).await?;
+        let builder = || Client::builder().name(format!("bench-{life}")).without_lease_check();
+        let db = patiently(|| builder().connect(&setup.endpoints)).await?;
         db.warm_up().await;
         let coordinator = Arc::new(Coordinator {
             db,
@@ -86,6 +91,7 @@ impl Coordinator {
             reporting: Once::new(),
             steering: watch::Sender::default(),
             cuts: Mutex::default(),
+            contact: Mutex::default(),
             scenes: staged::Scenes::default(),
             tasks: TaskTracker::new(),
         });
@@ -96,7 +102,10 @@ impl Coordinator {
         match order {
             Order::Connect { .. } => {}
             Order::Start(job, window) => {
-                self.reporting.call_once(|| drop(tokio::spawn(self.clone().keep_reporting())));
+                self.reporting.call_once(|| {
+                    tokio::spawn(self.clone().keep_reporting());
+                    tokio::spawn(self.clone().keep_looking());
+                });
                 match job {
                     Job::SaleNight { rate, accounts, hot_buyers } => {
                         sale_night::start(&self, rate, accounts, hot_buyers, window);
@@ -124,7 +133,7 @@ impl Coordinator {
                 self.db.flush().await;
                 self.report().await?;
             }
-            Order::Stage { scene, txns, until } => self.stage(scene, txns, until).await?,
+            Order::Stage { scene, txns, until } => return Ok(Answer::Holders(self.stage(scene, txns, until).await?)),
             Order::Commit { scene } => return Ok(Answer::Outcomes(self.commit_scene(scene).await?)),
             Order::Clock(Drift::Freeze) => self.db.freeze_clock(),
             Order::Clock(Drift::Resume) => self.db.resume_clock(),
@@ -141,6 +150,17 @@ impl Coordinator {
                 self.violation(format!("{error:#}"));
             }
         }
+    }
+
+    async fn keep_looking(self: Arc<Self>) {
+        loop {
+            self.look();
+            clock::sleep(contact::LOOK_EVERY).await;
+        }
+    }
+
+    fn look(&self) {
+        self.contact.lock().note(self.clock.now(), self.db.silences());
     }
 
     async fn report(&self) -> Result<()> {

@@ -70,8 +70,8 @@ async fn serve(coordinator: Arc<Coordinator>, arrival: Arrival, due: Micros, see
         Arrival::Payment(plan) => (Kind::Payment, plan),
         Arrival::SeatMap(seats) => {
             let result = coordinator.seat_map(seats).await;
-            let end =
-                result.map_err(|error| coordinator.note_failure(due, error)).map_or(End::Refused, |()| End::Committed);
+            let failed = |error| coordinator.note_failure(due, error, [coordinator.run.seat_range(seats).start]);
+            let end = result.map_err(failed).map_or(End::Refused, |()| End::Committed);
             return coordinator.note(Sample::plain(Kind::SeatMap, end, due, coordinator.clock.now()), false);
         }
     };

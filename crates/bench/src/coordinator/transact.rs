@@ -3,11 +3,13 @@
 use super::Coordinator;
 use crate::clock::{self, MILLISECOND, Micros, SECOND};
 use crate::journal::Entry;
+use crate::leader::LEASE;
 use crate::messages::{Counting, End, Kind, Sample};
 use crate::plan::{Plan, Writes};
 use crate::rows::{self, ReceiptId, Ticket};
 use anyhow::{Context, Result};
-use leasehold::{AbortReason, Error, Expect, Key, Transaction, Value};
+use leasehold::{AbortReason, Error, Expect, Key, Lease, Transaction, Value};
+use leasehold_proto::Txn;
 use std::sync::atomic::Ordering::Relaxed;
 
 /// A timer may fire this late. Any more counts as store time.
@@ -27,6 +29,9 @@ pub struct Attempt {
     pub held: Micros,
     /// It was refused, and is known not to have committed.
     pub may_retry: bool,
+    pub txn: Option<Txn>,
+    /// When it saw, during its hold, that its lease was lost.
+    pub lost: Option<Micros>,
 }
 
 impl Attempt {
@@ -48,38 +53,31 @@ impl Coordinator {
             released: None,
             held: 0,
             may_retry: false,
+            txn: None,
+            lost: None,
         };
-        match self.transact(plan, wait, &mut attempt).await {
+        let id = ReceiptId { life: self.life, serial: self.last_serial.fetch_add(1, Relaxed) };
+        match self.transact(plan, id, wait, &mut attempt).await {
             Ok(end) => attempt.end = end,
             Err(error) => {
                 attempt.may_retry = error.downcast_ref().is_some_and(Error::is_transient);
-                self.note_failure(began, error);
+                if error.downcast_ref() == Some(&Error::RolledBack(AbortReason::Expired)) {
+                    self.note_lost_lease(&attempt);
+                }
+                let Writes { seats, moves, receipt } = &plan.writes;
+                let receipt = receipt.filter(|_| attempt.released.is_some() || self.variant.lock_receipt);
+                let keys = (seats.iter().flat_map(|&seats| self.run.seat_keys(seats)))
+                    .chain(moves.iter().map(|change| change.table.key(change.row)))
+                    .chain(receipt.map(|kind| self.run.receipt(kind, id)));
+                self.note_failure(began, error, keys);
             }
         }
         attempt
     }
 
-    /// An error from the store is a refusal. Any other is a wrong answer.
-    pub(super) fn note_failure(&self, began: Micros, error: anyhow::Error) {
-        match error.downcast_ref::<Error>() {
-            None | Some(Error::Invalid(_) | Error::Unexpected { .. }) => self.violation(format!("{error:#}")),
-            Some(_) if self.was_cut_since(began) => {}
-            Some(refusal) => {
-                let mut tick = self.tick.lock();
-                tick.leases_lost += u64::from(*refusal == Error::RolledBack(AbortReason::Expired));
-                tick.refusals.note(refusal.kind());
-                if let Error::Overloaded { cause, shard } = *refusal {
-                    *tick.overloads.entry((cause, shard)).or_default() += 1;
-                    tick.overloaded_at = self.clock.now();
-                }
-            }
-        }
-    }
-
-    async fn transact(&self, plan: &Plan, wait: Micros, attempt: &mut Attempt) -> Result<End> {
+    async fn transact(&self, plan: &Plan, id: ReceiptId, wait: Micros, attempt: &mut Attempt) -> Result<End> {
         let seats = plan.writes.seats.into_iter().flat_map(|seats| self.run.seat_keys(seats));
         let balances = plan.writes.moves.iter().map(|change| (change.table.key(change.row), Expect::Any));
-        let id = ReceiptId { life: self.life, serial: self.last_serial.fetch_add(1, Relaxed) };
         let receipt = plan.writes.receipt.filter(|_| self.variant.lock_receipt).map(|kind| self.run.receipt(kind, id));
         let absent = |key| (key, Expect::Absent);
         let keys: Vec<(Key, Expect)> = seats.map(absent).chain(balances).chain(receipt.map(absent)).collect();
@@ -87,7 +85,7 @@ impl Coordinator {
         let mut txn = self.db.begin().await?;
         let grant =
             txn.lock_if(keys.iter().map(|(key, expect)| (key, expect.clone()))).wait(clock::duration(wait)).await;
-        (attempt.answered, attempt.met_holder) = (self.clock.now(), txn.met_holder());
+        (attempt.answered, attempt.met_holder, attempt.txn) = (self.clock.now(), txn.met_holder(), txn.identity());
         let values = match grant {
             Err(Error::Unexpected { .. }) if plan.writes.seats.is_some() => return Ok(End::SoldOut),
             Err(Error::LockTimeout { .. }) if attempt.met_holder => return Ok(End::GaveUp),
@@ -100,7 +98,7 @@ impl Coordinator {
             (Some(Counting::Take), count) => txn.take(self.run.counter(), count.into()).await?,
         }
 
-        clock::sleep(plan.hold).await;
+        attempt.lost = self.hold(&txn, plan.hold).await;
         let released = self.clock.now();
         attempt.released = Some(released);
         if plan.hold > 0 {
@@ -111,13 +109,27 @@ impl Coordinator {
             txn.rollback().await?;
             return Ok(End::Declined);
         }
-        self.commit(txn, id.serial, &plan.writes).await?;
+        match attempt.txn.or_else(|| txn.identity()) {
+            Some(_) => self.commit(txn, id.serial, &plan.writes).await?,
+            None => self.commit_at_once(txn, id.serial, plan.writes.clone()).await?,
+        }
         let outlived =
             |cut: &std::ops::Range<Micros>| attempt.answered < cut.start && released > cut.start + ZOMBIE_AGE;
         if self.cuts.lock().iter().any(outlived) {
             self.tick.lock().zombie_commits += 1;
         }
         Ok(End::Committed)
+    }
+
+    /// Gives the moment at which it saw that the lease was lost. Only a long hold looks.
+    async fn hold(&self, txn: &Transaction, length: Micros) -> Option<Micros> {
+        let (began, mut lost) = (self.clock.now(), None);
+        for look in (LEASE..length).step_by(SECOND as usize) {
+            self.clock.sleep_until(began + look).await;
+            lost = lost.or_else(|| (txn.lease() == Lease::Lost).then(|| self.clock.now()));
+        }
+        self.clock.sleep_until(began + length).await;
+        lost
     }
 
     fn write(
@@ -147,9 +159,6 @@ impl Coordinator {
     }
 
     async fn commit(&self, mut txn: Transaction, serial: u32, writes: &Writes) -> Result<()> {
-        if txn.identity().is_none() {
-            return self.commit_at_once(txn, serial, writes.clone()).await;
-        }
         let token = txn.token().await?;
         self.journal.lock().append(&Entry::Committing { serial, token, writes: writes.clone() })?;
         let result = txn.commit().await;

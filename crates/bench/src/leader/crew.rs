@@ -5,9 +5,10 @@ use crate::clock::{Clock, Micros};
 use crate::link::Caller;
 use crate::messages::{Answer, Calls, Cut, Order, Outcomes, Setup, Task, Until, VERSION};
 use crate::worker;
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::future::try_join_all;
 use futures_util::{StreamExt, TryStreamExt, stream};
+use leasehold_proto::Txn;
 use parking_lot::Mutex;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -91,8 +92,11 @@ impl Actor {
         try_join_all(actors.iter().map(|actor| actor.tell(order.clone()))).await.map(drop)
     }
 
-    pub async fn stage(&self, scene: u32, txns: Vec<Calls>, until: Until) -> Result<()> {
-        self.tell(Order::Stage { scene, txns, until }).await.map(drop)
+    pub async fn stage(&self, scene: u32, txns: Vec<Calls>, until: Until) -> Result<Vec<Txn>> {
+        let Answer::Holders(holders) = self.tell(Order::Stage { scene, txns, until }).await? else {
+            bail!("a coordinator answered out of turn")
+        };
+        Ok(holders)
     }
 
     pub async fn commit(&self, scene: u32) -> Result<Outcomes> {
@@ -149,17 +153,12 @@ impl Leader {
         self.workers.len()
     }
 
-    pub(super) fn lanes(&self) -> usize {
+    pub fn lanes(&self) -> usize {
         (LANES * self.workers()).min(ALL_LANES).max(self.workers())
     }
 
     /// Gives each task to whichever worker is free, and shows how far it has come.
-    pub(super) async fn share_out(
-        &self,
-        what: &str,
-        tasks: Vec<Task>,
-        take: impl FnMut(Answer) -> Result<()>,
-    ) -> Result<()> {
+    pub async fn share_out(&self, what: &str, tasks: Vec<Task>, take: impl FnMut(Answer) -> Result<()>) -> Result<()> {
         self.share_among(self.lanes(), what, tasks, take).await
     }
 

@@ -10,7 +10,7 @@ use leasehold::{Error, Key, Range};
 use leasehold_proto::{Counters, GroupId, LockInfo, Request, Response};
 use std::sync::atomic::Ordering::Relaxed;
 
-const POLL: Micros = 25 * MILLISECOND;
+pub(super) const POLL: Micros = 25 * MILLISECOND;
 
 /// Each shard's counters, as its leader has them.
 pub struct Counts {
@@ -123,9 +123,18 @@ impl Leader {
 
     /// Waits in line for all the keys, and lets go. Gives the moment of the grant, if it came by `deadline`.
     pub async fn when_granted(&self, keys: &[Key], deadline: Micros) -> Result<Option<Micros>> {
+        self.stand_in_line(keys, deadline, |_| {}).await
+    }
+
+    pub(super) async fn stand_in_line(
+        &self,
+        keys: &[Key],
+        deadline: Micros,
+        failed: impl Fn(&Error),
+    ) -> Result<Option<Micros>> {
         let queue = || async {
             let mut txn = self.db.begin().await?;
-            txn.lock(keys).wait(clock::duration((deadline - self.clock.now()).max(1))).await?;
+            txn.lock(keys).wait(clock::duration((deadline - self.clock.now()).max(1))).await.inspect_err(&failed)?;
             Ok(self.clock.now())
         };
         match patiently(queue).await {

@@ -2,6 +2,7 @@
 
 mod audit;
 mod crew;
+mod handoff;
 mod inspect;
 mod phases;
 mod report;
@@ -9,6 +10,7 @@ mod stock;
 mod tally;
 
 pub use crew::Actor;
+pub use handoff::Handoff;
 pub use report::Report;
 pub use stock::Stock;
 pub use tally::Tally;
@@ -231,7 +233,10 @@ impl Leader {
         report.set("phases", Vec::from_iter(phases.iter().filter_map(|phase| phase.summary(self.clock.unix_origin()))));
         report.set("missed_targets", &tally.missed_targets);
         report.set("overloaded", Some(tally.overloads_by_cause()).filter(|causes| !causes.is_empty()));
+        report.set("failed", Some(tally.failures_by_kind()).filter(|kinds| !kinds.is_empty()));
         report.set("leases_lost", leases_lost);
+        report.set("leases_lost_in_contact", tally.lost_in_contact);
+        report.set("lost_leases", tally.lost_leases());
         report.set("late_handoffs", tally.late_handoffs);
         report.set("zombie_commits", zombie_commits);
         if zombie_commits > 0 {

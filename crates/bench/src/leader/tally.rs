@@ -1,12 +1,15 @@
 //! Merges what every coordinator reports.
 
-use crate::clock::{Micros, SECOND, in_ms};
+use super::LEASE;
+use crate::clock::{Micros, SECOND, in_ms, in_secs};
 use crate::latency::{Latencies, REFUSAL};
-use crate::messages::{Complaints, End, HotAttempt, Kind, Sample, Tick, Window};
+use crate::messages::{Complaints, End, HotAttempt, Kind, LostLease, Sample, Tick, Window};
 use crate::steps::{Parts, Steps};
 use serde_json::{Value, json};
 use std::collections::BTreeMap;
 use std::ops::Range;
+
+const LISTED_LEASES: usize = 5_000;
 
 /// Transactions of one kind that began within the window.
 #[derive(Clone, Default)]
@@ -54,6 +57,14 @@ pub struct Tally {
     pub refusals: Complaints,
     /// The attempts that were refused for an overload, by second, cause and shard.
     overloads: BTreeMap<(i64, &'static str, Option<u32>), u64>,
+    /// The other refusals, likewise. See [`Tick::failures`].
+    failures: BTreeMap<(i64, String, Option<u32>), u64>,
+    /// The refusals of either sort, for each worker.
+    refused_by_machine: BTreeMap<usize, u64>,
+    /// The first few thousand, each with its worker.
+    lost_leases: Vec<(usize, LostLease)>,
+    /// How many of all were lost by a holder that kept reaching its primary.
+    pub lost_in_contact: u64,
     violations: Complaints,
     /// Locks that were freed later than promised.
     pub late_handoffs: u64,
@@ -76,12 +87,20 @@ impl Tally {
         self.arrivals += tick.arrivals;
         tick.samples.into_iter().for_each(|sample| self.add_sample(worker, sample));
         self.hot.extend(tick.hot);
+        *self.refused_by_machine.entry(worker).or_default() += tick.refusals.count;
         self.refusals.add(tick.refusals);
+        let second = self.second_of(tick.refused_at);
         for ((cause, shard), count) in tick.overloads {
-            *self.overloads.entry((self.second_of(tick.overloaded_at), cause.name(), shard)).or_default() += count;
+            *self.overloads.entry((second, cause.name(), shard)).or_default() += count;
+        }
+        for ((kind, shard), count) in tick.failures {
+            *self.failures.entry((second, kind, shard)).or_default() += count;
         }
         self.add_violations(tick.violations);
-        self.leases_lost += tick.leases_lost;
+        self.leases_lost += tick.lost_leases.len() as u64;
+        self.lost_in_contact += tick.lost_leases.iter().filter(|lost| kept_reaching(lost)).count() as u64;
+        let room = LISTED_LEASES - self.lost_leases.len();
+        self.lost_leases.extend(tick.lost_leases.into_iter().take(room).map(|lost| (worker, lost)));
         self.zombie_commits += tick.zombie_commits;
     }
 
@@ -142,9 +161,29 @@ impl Tally {
         p99s
     }
 
-    /// Each worker's own p50 and p99.
+    pub fn lost_leases(&self) -> Value {
+        let describe = |(worker, lost): &(usize, LostLease)| {
+            json!({
+                "worker": worker,
+                "coordinator": lost.life,
+                "txn": lost.txn.map(|txn| txn.id.to_string()),
+                "primary": lost.txn.map(|txn| txn.primary),
+                "began_second": in_secs(lost.began - self.window.from),
+                "noticed_second": in_secs(lost.noticed - self.window.from),
+                "longest_silence_ms": lost.silence.map(in_ms),
+                "own_pause_ms": in_ms(lost.own_pause),
+                "kept_reaching_primary": kept_reaching(lost),
+            })
+        };
+        self.lost_leases.iter().map(describe).collect()
+    }
+
+    /// Each worker's own p50, p99 and refusals.
     pub fn machines(&self) -> Value {
-        let of = |(worker, took): (_, &Latencies)| json!({ "worker": worker, "p50_ms": took.ms(0.5), "p99_ms": took.ms(0.99) });
+        let of = |(worker, took): (_, &Latencies)| {
+            let refused = self.refused_by_machine.get(worker);
+            json!({ "worker": worker, "p50_ms": took.ms(0.5), "p99_ms": took.ms(0.99), "refused": refused })
+        };
         self.machines.iter().map(of).collect()
     }
 
@@ -182,9 +221,20 @@ impl Tally {
         })
     }
 
-    /// By "cause" or "cause/shard".
+    pub fn failures_by_kind(&self) -> BTreeMap<&str, u64> {
+        let whole = self.failures.iter().filter(|((.., shard), _)| shard.is_none());
+        whole.fold(BTreeMap::new(), |mut sums, ((_, kind, _), count)| {
+            *sums.entry(kind).or_default() += count;
+            sums
+        })
+    }
+
+    fn failures_in(&self, second: i64) -> BTreeMap<String, u64> {
+        let counts = self.failures.range((second, String::new(), None)..(second + 1, String::new(), None));
+        counts.map(|((_, kind, shard), &count)| (name(kind, *shard), count)).collect()
+    }
+
     fn overloads_in(&self, second: i64) -> BTreeMap<String, u64> {
-        let name = |cause: &str, shard: Option<u32>| shard.map_or(cause.into(), |shard| format!("{cause}/{shard}"));
         let counts = self.overloads.range((second, "", None)..(second + 1, "", None));
         counts.map(|(&(_, cause, shard), &count)| (name(cause, shard), count)).collect()
     }
@@ -199,6 +249,7 @@ impl Tally {
                 "refused": refused,
                 "seat_maps_refused": seat_maps_refused,
                 "overloaded": self.overloads_in(second),
+                "failed": self.failures_in(second),
                 "p50_ms": store_time.ms(0.5),
                 "p99_ms": store_time.ms(0.99),
                 "histogram_ms": store_time.buckets(),
@@ -211,4 +262,13 @@ impl Tally {
         };
         (0..self.second_of(self.window.to)).map(point).collect()
     }
+}
+
+pub(super) fn name(cause: &str, shard: Option<u32>) -> String {
+    shard.map_or(cause.into(), |shard| format!("{cause}/{shard}"))
+}
+
+/// P5 asks for a round trip in each fifth of the lease, so two answers may be two fifths apart. Doubt counts against the store.
+fn kept_reaching(lost: &LostLease) -> bool {
+    lost.silence.unwrap_or(0).max(lost.own_pause) <= LEASE * 2 / 5
 }

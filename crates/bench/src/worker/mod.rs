@@ -3,6 +3,7 @@
 //! Invariant: no coordinator outlives its worker, and no worker outlives its leader's connection.
 
 mod audit;
+mod holds;
 mod load;
 mod member;
 
@@ -56,6 +57,10 @@ impl Worker {
             Task::Load { table, rows, bytes } => {
                 let (setup, db) = self.joined()?;
                 load::load(db, table, rows, bytes as usize, setup.seed).await?;
+            }
+            Task::Detach(task) => {
+                let (setup, db) = self.joined()?;
+                return Ok(Answer::Holds(holds::detach(db, setup, task).await?));
             }
             Task::Spawn { life, proxied } => {
                 let (setup, db) = self.joined()?;

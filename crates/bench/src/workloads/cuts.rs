@@ -6,9 +6,9 @@
 
 use super::{sale_night, seconds};
 use crate::clock::{Micros, SECOND, in_ms, in_secs};
-use crate::leader::{Actor, CUT_LENGTH, LONGEST_HANDOFF, Leader};
+use crate::leader::{Actor, CUT_LENGTH, Handoff, Leader};
 use crate::messages::{Cut, Job, Order, Steering, Until, Window};
-use anyhow::Result;
+use anyhow::{Context, Result};
 use futures_util::future::{join_all, try_join_all};
 use parking_lot::Mutex;
 use serde_json::json;
@@ -129,22 +129,29 @@ impl<'a> Fleet<'a> {
     pub async fn cut_in_turn(&self) -> Result<()> {
         let schedule = self.args.cuts.schedule(self.args.coordinators as usize, self.window.to - self.window.from);
         let freed = try_join_all(schedule.iter().map(|&(at, place, cut)| self.cut(at, place, cut))).await?;
-        let cuts = schedule.iter().zip(&freed).map(
-            |(&(at, ..), &(cut, freed))| json!({ "second": in_secs(at), "cut": cut.name(), "freed_after_ms": in_ms(freed) }),
-        );
+        let cuts = schedule.iter().zip(&freed).map(|(&(at, ..), (cut, Handoff { began, took, late }))| {
+            json!({
+                "second": in_secs(at),
+                "made_at_second": in_secs(began - self.window.from),
+                "cut": cut.name(),
+                "freed_after_ms": in_ms(*took),
+                "late": late,
+            })
+        });
         self.leader.set("cuts", cuts.collect::<Vec<_>>());
-        self.leader.set("cut_to_grant_max_ms", freed.into_iter().map(|(_, freed)| freed).max().map(in_ms));
+        self.leader.set("cut_to_grant_max_ms", freed.into_iter().map(|(_, handoff)| handoff.took).max().map(in_ms));
         Ok(())
     }
 
-    /// Gives the cut that was made, and the time from it to the next grant.
-    async fn cut(&self, at: Micros, place: usize, cut: Cut) -> Result<(Cut, Micros)> {
+    /// Gives the cut that was made, and how its rows changed hands.
+    async fn cut(&self, at: Micros, place: usize, cut: Cut) -> Result<(Cut, Handoff)> {
         let leader = self.leader;
         leader.clock.sleep_until(self.window.from + at).await;
         let _turn = self.turns[place].lock().await;
         let (scene, actor) = (leader.new_scene(), self.places.lock()[place].actor.clone());
         let rows = [scene, scene + 1].map(|shard| leader.row_on(scene, shard % leader.shards()));
-        actor.stage(scene, vec![rows.map(|row| vec![row]).to_vec()], Until::Holding).await?;
+        let holders = actor.stage(scene, vec![rows.map(|row| vec![row]).to_vec()], Until::Holding).await?;
+        let holder = *holders.first().context("a transaction with locks has no identity")?;
         self.places.lock()[place].cut = true;
         self.steer();
         actor.tell(self.next_steering(0.0)).await?;
@@ -152,9 +159,11 @@ impl<'a> Fleet<'a> {
         let (began, cut) = actor.cut_or_kill(cut).await?;
 
         let keys = rows.map(|row| leader.run.prop(scene, row));
-        let handoff = leader.when_granted(&keys, began + LONGEST_HANDOFF);
-        let (granted, ()) = tokio::try_join!(handoff, self.bring_back(place, &actor, cut, scene, began))?;
-        Ok((cut, leader.judge_handoff(&format!("coordinator {place} was {}", cut.name()), began, granted)))
+        let what = format!("coordinator {place} was {}", cut.name());
+        leader.say(&what);
+        let handoff = leader.trace_handoff(&what, holder, &keys, began);
+        let (handoff, ()) = tokio::try_join!(handoff, self.bring_back(place, &actor, cut, scene, began))?;
+        Ok((cut, handoff))
     }
 
     async fn bring_back(&self, place: usize, actor: &Actor, cut: Cut, scene: u32, began: Micros) -> Result<()> {

@@ -57,7 +57,7 @@ pub async fn run(leader: &Leader, args: Args) -> Result<()> {
             let txns = (first..args.open).step_by(holders.len()).map(|row| vec![vec![row]]).collect();
             holder.stage(scene, txns, Until::Holding)
         });
-        opening.buffer_unordered(AT_ONCE).try_collect::<()>().await?;
+        opening.buffer_unordered(AT_ONCE).try_collect::<Vec<_>>().await?;
         if round == 0 {
             let grown = leader.server_memory().await.zip(memory).map(|(now, before)| now.saturating_sub(before));
             leader.set("server_bytes_per_open_txn", grown.map(|bytes| bytes / u64::from(args.open)));

@@ -89,6 +89,7 @@ pub async fn run(leader: &Leader, args: Args) -> Result<()> {
         leader.spawn_many(args.coordinators as usize, |place| args.cuts.is_cut_off(place, args.coordinators)).await?;
 
     let window = args.load.open_window(leader, 60);
+    leader.say(format!("measuring from Unix time {:.2}", in_secs(leader.clock.unix_origin() + window.from)));
     let fleet = Fleet::start(leader, actors, &args, stock.accounts, window).await?;
     let (cpu, ..) = tokio::try_join!(
         leader.watch(window),

@@ -48,6 +48,8 @@ pub(super) struct Route {
     pub state: State,
     /// When the leader last answered through `via`.
     pub heard_at: Micros,
+    /// When any node last answered a call for the group, if only to say that it does not lead.
+    answered_at: Micros,
     /// A moving average.
     pub round_trip: Micros,
     /// Since when a check or a search has brought no answer through `via`.
@@ -105,6 +107,7 @@ impl Route {
             via,
             state,
             heard_at,
+            answered_at: 0,
             round_trip,
             doubted,
             asked_at,
@@ -153,6 +156,10 @@ impl Router {
 
     pub fn reading(&mut self, group: GroupId) -> Reading {
         self.route(group).reading
+    }
+
+    pub fn answered_at(&self) -> impl Iterator<Item = Micros> {
+        self.routes[..self.map.shards.len()].iter().map(|route| route.answered_at)
     }
 
     /// The node for a heartbeat that travels alone, unless the leader is being looked for.
@@ -343,6 +350,7 @@ impl Router {
     pub(super) fn observe(&mut self, from: NodeId, reply: &Reply) {
         let (now, &Reply { id, group, term, clock, ways, .. }) = (self.now, reply);
         let (last_id, route) = (self.last_id, self.route(group));
+        route.answered_at = now;
         let has_gone_back = id > route.reading.last_id && now - route.reading.heard_at > READING_HOLD;
         if clock != 0 && (clock >= route.reading.clock || has_gone_back) {
             route.reading = Reading { clock, heard_at: now, last_id };
