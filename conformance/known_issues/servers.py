@@ -4,8 +4,6 @@ import contextlib
 import json
 import os
 import re
-import select
-import socket
 import subprocess
 import time
 from pathlib import Path
@@ -32,24 +30,6 @@ def found(w: World, address: str, *flags: str, tls: Path | str = "") -> Process:
 def stop(process: Process) -> None:
     process.terminate()
     process.wait()
-
-
-@open_bug("python")
-def a_node_answers_while_it_reads_its_wal(w: World) -> None:
-    """A pipe stands for a WAL that takes long to read."""
-    with reserved_address() as address:
-        stop(found(w, address))
-        segment = min(Path(w.folder, "node", "log").glob("0*"))
-        segment.unlink()
-        os.mkfifo(segment)
-        starting = node(w, address)
-        host, port = address.split(":")
-        with socket.socket() as caller:
-            eventually(lambda: caller.connect_ex((host, int(port))) == 0)
-            caller.sendall(b"GET / HTTP/1.1\r\n\r\n")
-            has_answered = select.select([caller], [], [], 3)[0]
-    assert starting.poll() is None
-    should(has_answered, "it hears no heartbeat meanwhile")
 
 
 @open_bug("python", heavy=True)

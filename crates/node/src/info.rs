@@ -2,7 +2,9 @@
 //!
 //! Invariant: it is a copy, so any thread can read it, and none can change the node through it.
 
+use super::record::NodeRecord;
 use super::{Node, PeerMessage};
+use leasehold_machine::rows::StoreError;
 use leasehold_proto::{ClusterMap, Format, NodeId};
 use std::sync::Arc;
 
@@ -12,7 +14,7 @@ pub struct NodeInfo {
     member: Option<(NodeId, Arc<ClusterMap>)>,
     /// As [`Node::format`].
     pub format: Format,
-    /// Drawn anew at each start.
+    /// Drawn anew at each start. Zero until the node has judged its disk.
     pub start: u64,
     /// The reactor that it came from.
     pub reactor: usize,
@@ -32,6 +34,17 @@ impl Node {
 }
 
 impl NodeInfo {
+    /// Of a node that has yet to start from a folder with this record and format.
+    pub fn recorded(record: &[u8], format: Format) -> Result<NodeInfo, StoreError> {
+        let NodeRecord { id, map, .. } = NodeRecord::decode(record)?;
+        let format = format.max(map.format);
+        Ok(NodeInfo { member: (id != 0).then(|| (id, map.into())), format, ..NodeInfo::default() })
+    }
+
+    pub fn has_started(&self) -> bool {
+        self.start != 0
+    }
+
     /// The cluster and this node's number in it, once it is in one.
     pub fn identity(&self) -> Option<(u64, NodeId)> {
         self.member.as_ref().map(|(id, map)| (map.cluster, *id))

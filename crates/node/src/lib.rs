@@ -58,6 +58,7 @@ mod wal;
 
 pub use calls::Arrival;
 pub use config::{Config, Tuning};
+pub use exec::EarlyNotes;
 pub use info::NodeInfo;
 pub use invitation::Expected;
 pub use leasehold_machine::disk::Disk;

@@ -26,6 +26,7 @@ mod polling;
 mod reactor;
 mod resources;
 mod shared;
+mod start;
 mod steal;
 mod stopwatch;
 mod upgrade;

@@ -142,6 +142,11 @@ impl Link {
         let _ = socket2::SockRef::from(&self.socket).set_tcp_quickack(false);
     }
 
+    /// The first frame, if it has been read and is a hello. It stays to be taken.
+    pub fn peek_hello(&self) -> Option<Hello> {
+        Some(Hello::decode(self.inbox.rest()).ok()??.0)
+    }
+
     /// The first frame, once it has been read. `tls` is what the connection was made with.
     pub fn take_hello(&mut self, tls: Option<&Tls>) -> Result<Option<Hello>, Refusal> {
         let Some((hello, used)) = Hello::decode(self.inbox.rest())? else { return Ok(None) };

@@ -8,7 +8,7 @@
 use crate::callers::Connection;
 use crate::doorbell::Doorbell;
 use crate::metrics::Probe;
-use leasehold_node::{Arrival, Mail, Node};
+use leasehold_node::{Arrival, EarlyNotes, Mail, Node};
 use leasehold_proto::NodeId;
 use leasehold_proto::frames::Size;
 use mio::Poll;
@@ -64,16 +64,18 @@ pub struct Mailbox {
     call_bytes: AtomicUsize,
     backed_up: Mutex<Vec<u64>>,
     has_backed_up: AtomicBool,
+    early_notes: Mutex<Option<EarlyNotes>>,
 }
 
 impl Mailbox {
     pub fn new(poll: &Poll) -> io::Result<Mailbox> {
-        let (queue, call_bytes, backed_up, has_backed_up) = Default::default();
+        let (queue, call_bytes, backed_up, has_backed_up, early_notes) = Default::default();
         Ok(Mailbox {
             queue,
             call_bytes,
             backed_up,
             has_backed_up,
+            early_notes,
             doorbell: Doorbell::new(poll)?,
             awaited_sync: u64::MAX.into(),
         })
@@ -123,6 +125,11 @@ impl Mailbox {
             self.has_backed_up.store(!connections.is_empty(), SeqCst);
             *self.backed_up.lock().expect("nothing panics under this lock") = connections;
         }
+    }
+
+    /// They take the heartbeats until the reactor has its replicas.
+    pub fn early_notes(&self) -> MutexGuard<'_, Option<EarlyNotes>> {
+        self.early_notes.lock().expect("nothing panics under this lock")
     }
 
     /// To be called after leaving the news where the reactor looks for it.

@@ -44,6 +44,7 @@ pub struct Reactor {
     /// This round's letters, for each reactor.
     letters: Vec<Vec<Letter>>,
     busy_micros: u64,
+    has_early_notes: bool,
     exit_at: Option<u64>,
 }
 
@@ -61,6 +62,7 @@ impl Reactor {
             outputs: Outputs::default(),
             letters: shared.mailboxes.iter().map(|_| Vec::new()).collect(),
             busy_micros: 0,
+            has_early_notes: true,
             exit_at: None,
             poll,
             shared,
@@ -159,6 +161,12 @@ impl Reactor {
             }
         }
         self.inbox = inbox;
+        // All but the first reactor get their replicas by mail.
+        if self.has_early_notes && (self.node.map().is_some() || self.shared.node().map().is_none()) {
+            self.has_early_notes = false;
+            let early = mailbox.early_notes().take();
+            early.into_iter().for_each(|early| self.node.take_up(self.shared.clock.now(), early));
+        }
     }
 
     /// Before anything leaves that could make somebody count on it.

@@ -89,16 +89,43 @@ pub struct DataFolder {
     folder: folder::Folder,
 }
 
-impl DataFolder {
-    /// Creates or reopens the folder. `notify` is called from other threads, and must not block.
-    pub fn open(
-        path: &Path,
-        options: Options,
-        notify: impl Fn(Event) + Send + Sync + 'static,
-    ) -> Result<DataFolder, OpenError> {
+/// A folder whose WAL has yet to be read. What it tells takes no longer for a long WAL.
+pub struct ClaimedFolder {
+    options: Options,
+    markers: marker::Markers,
+    folder: folder::Folder,
+}
+
+impl ClaimedFolder {
+    /// Creates the folder if need be.
+    pub fn claim(path: &Path, options: Options) -> Result<ClaimedFolder, OpenError> {
         let folder = folder::Folder::claim(path)?;
-        let reporter = Arc::new(Reporter::new(notify));
-        let markers = marker::Markers::open(&options.markers, &folder.path)?;
+        Ok(ClaimedFolder { markers: marker::Markers::open(&options.markers, &folder.path)?, options, folder })
+    }
+
+    pub fn format(&self) -> Format {
+        self.folder.format.get()
+    }
+
+    /// The one that [`Disk::recover`] will give, unless the WAL is damaged.
+    pub fn newest_node_record(&self) -> Result<Option<Bytes>, StoreError> {
+        wal::newest_node_record(&self.folder.path.join("log"))
+    }
+
+    /// As [`Disk::lease_clock`].
+    pub fn lease_clock(
+        &mut self,
+        cluster: u64,
+        node: NodeId,
+        group: GroupId,
+    ) -> Result<Option<ClockSetting>, StoreError> {
+        self.markers.lease_clock(cluster, node, group)
+    }
+
+    /// `notify` is called from other threads, and must not block.
+    pub fn open(self, notify: impl Fn(Event) + Send + Sync + 'static) -> Result<DataFolder, OpenError> {
+        let folder = self.folder;
+        let (markers, options, reporter) = (self.markers, self.options, Arc::new(Reporter::new(notify)));
         let (pacer, space) = (Arc::new(lsm::Pacer::default()), Arc::new(DiskSpace::new(folder.path.clone())));
         let (schedulers, schedule) = (lsm::Schedulers::default(), purge::Schedule { period: options.purge_period });
         let watched = schedulers.clone();
@@ -127,6 +154,17 @@ impl DataFolder {
             folder.format.reset()?;
         }
         Ok(DataFolder { wal, stores, markers, recovered, reporter, space, level: Default::default(), folder })
+    }
+}
+
+impl DataFolder {
+    /// [Claims](ClaimedFolder::claim) the folder and [opens](ClaimedFolder::open) it.
+    pub fn open(
+        path: &Path,
+        options: Options,
+        notify: impl Fn(Event) + Send + Sync + 'static,
+    ) -> Result<DataFolder, OpenError> {
+        ClaimedFolder::claim(path, options)?.open(notify)
     }
 
     /// Whether [`DataFolder::open`] would upgrade the folder.

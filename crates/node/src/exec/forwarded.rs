@@ -151,6 +151,11 @@ impl Executor {
         io.reply(from, raft.group, self.term_and_clock(io, raft), Response::Noted);
     }
 
+    /// One of the node's [early notes](super::EarlyNotes).
+    pub(super) fn note_earlier(&mut self, noted_at: u64, from: ReplyTo, beat: Heartbeat) {
+        self.forwarded.notes.add(noted_at, from, beat, None);
+    }
+
     /// Those that came while the leader was starting. Beyond a slice they are noted, and read in later rounds.
     pub(super) fn take_up_heartbeats(
         &mut self,

@@ -8,6 +8,7 @@
 
 mod answers;
 mod clock;
+mod early_notes;
 mod flow_control;
 mod forwarded;
 pub(super) mod full_disks;
@@ -17,6 +18,7 @@ mod serve;
 mod split;
 mod state;
 
+pub use early_notes::EarlyNotes;
 pub use serve::Stage;
 
 pub(super) use clock::Reading;

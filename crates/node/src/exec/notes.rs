@@ -132,6 +132,11 @@ impl Notes {
         self.unsent = needed.map(|(&id, _)| id).collect();
     }
 
+    /// Each after the time at which it was noted.
+    pub fn into_unsent(mut self) -> impl Iterator<Item = (u64, ReplyTo, Heartbeat)> {
+        self.unsent.into_iter().filter_map(move |id| self.notes.remove(&id)).map(|it| (it.noted_at, it.from, it.beat))
+    }
+
     /// Whether any that was noted by then has yet to be sent.
     pub fn has_unsent(&self, noted_by: u64) -> bool {
         self.unsent.iter().any(|id| self.notes.get(id).is_some_and(|note| note.noted_at <= noted_by))

@@ -42,11 +42,12 @@ pub struct Calls {
     stopwatch: Stopwatch,
     pairs: Pairs,
     jobs: Jobs,
-    lookups: EarlyLookups,
+    /// Once the node has started.
+    pub lookups: Option<EarlyLookups>,
 }
 
 impl Calls {
-    pub fn new(shared: Arc<Shared>, jobs: Jobs, lookups: EarlyLookups) -> Calls {
+    pub fn new(shared: Arc<Shared>, jobs: Jobs) -> Calls {
         Calls {
             node: shared.node(),
             letters: shared.mailboxes.iter().map(|_| Vec::new()).collect(),
@@ -55,7 +56,7 @@ impl Calls {
             stopwatch: Stopwatch::new(shared.histograms.clone()),
             pairs: Pairs::default(),
             jobs,
-            lookups,
+            lookups: None,
             shared,
         }
     }
@@ -144,13 +145,20 @@ impl Reader for Calls {
             self.jobs.start(id, call.id, job.clone(), connection.audit.job(&call));
             return Ok(true);
         }
+        let reactor = reactor_for(&call, self.letters.len());
+        if let Request::Heartbeat(_) = call.request
+            && let Some(early) = &mut *self.shared.mailboxes[reactor].early_notes()
+            && let Some(reply) = early.note(now, id, &call)
+        {
+            connection.link.push(&Notice::Reply(reply));
+            return Ok(true);
+        }
         connection.audit.call(&call, now);
         self.stopwatch.start(id, &call, now);
-        let reactor = reactor_for(&call, self.letters.len());
         let mut arrival = Arrival::new(connection.arrived, id, call, bytes);
         // A call that is to be relayed is for another node's store.
-        if self.shared.uses_io_threads() && !arrival.call.relay {
-            arrival.rows = self.lookups.look_up(now, arrival.call.group, &arrival.call.request);
+        if let Some(lookups) = self.lookups.as_mut().filter(|_| self.shared.uses_io_threads() && !arrival.call.relay) {
+            arrival.rows = lookups.look_up(now, arrival.call.group, &arrival.call.request);
             arrival.bytes += arrival.rows.bytes();
         }
         self.mailed_bytes += arrival.bytes;

@@ -20,6 +20,7 @@ use crate::outbox::ToClients;
 use crate::shared::Shared;
 use leasehold_net::{Tls, rustls};
 use leasehold_service::limited;
+use leasehold_store::EarlyLookups;
 use mio::net::{TcpListener, TcpStream};
 use mio::{Events, Interest, Poll, Token};
 use socket2::{SockRef, TcpKeepalive};
@@ -73,6 +74,12 @@ impl Clients {
             poll,
             shared,
         })
+    }
+
+    /// The node has [started](crate::start), so the callers that have waited get their hellos.
+    pub fn open(&mut self, lookups: EarlyLookups) {
+        self.calls.lookups = Some(lookups);
+        self.connections.read_again(Class::Stranger);
     }
 
     /// It becomes readable when one of the sockets has news.

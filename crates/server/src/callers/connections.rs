@@ -150,6 +150,12 @@ impl Connections {
         }
     }
 
+    /// Gives all of the class another turn, for what their reader has left.
+    pub fn read_again(&mut self, class: Class) {
+        let of_class = self.all.iter_mut().filter(|(_, connection)| connection.class == class);
+        of_class.for_each(|(&id, connection)| connection.mark_ready(id, &mut self.ready));
+    }
+
     /// Goes on with those that need no longer be held back.
     pub fn resume(&mut self, reader: &impl Reader) {
         self.paused.retain(|&id| {

@@ -6,7 +6,7 @@
 use super::audit::Audit;
 use super::connection::{Class, Connection, Kind};
 use super::connections::Reader;
-use crate::link::hello;
+use crate::link::{Link, hello};
 use crate::shared::Shared;
 use leasehold_net::Role;
 use leasehold_node::NodeInfo;
@@ -26,7 +26,7 @@ impl Reader for Greeter<'_> {
     /// Takes only the hello, which gets an answer either way.
     fn take(&mut self, id: u64, connection: &mut Connection, _: u64) -> io::Result<bool> {
         let (settings, link) = (&self.shared.settings, &mut connection.link);
-        if connection.class != Class::Stranger {
+        if connection.class != Class::Stranger || self.waits_for_start(link) {
             return Ok(false);
         }
         let Some(theirs) = link.take_hello(settings.tls.as_ref()).transpose() else { return Ok(false) };
@@ -49,6 +49,13 @@ impl Reader for Greeter<'_> {
 }
 
 impl Greeter<'_> {
+    /// A node that is [starting](crate::start) takes only clients' heartbeats, and those only once it knows who it is.
+    fn waits_for_start(&self, link: &Link) -> bool {
+        let is_taken =
+            |theirs: &Hello| theirs.node.is_none() && theirs.lane == Lane::Pulse && self.node.map().is_some();
+        !self.node.has_started() && link.peek_hello().is_some_and(|theirs| !is_taken(&theirs))
+    }
+
     fn seat(&self, id: u64, theirs: &Hello, role: Role) -> Result<(Kind, Class), Refusal> {
         theirs.check(&hello(self.node, Lane::Work))?;
         if theirs.callee.as_ref().is_some_and(|(callee, address)| !self.answers_to(*callee, address)) {

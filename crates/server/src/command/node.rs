@@ -8,15 +8,15 @@ use crate::metrics::Endpoints;
 use crate::reactor::Reactor;
 use crate::resources::Resources;
 use crate::shared::{Settings, Shared};
-use crate::{cores, upgrade};
+use crate::{cores, start, upgrade};
 use anyhow::{Context, Result, ensure};
 use leasehold_flags as flags;
 use leasehold_net::{Role, Routes, Tls};
-use leasehold_node::{Config, Expected, Node, Tuning};
+use leasehold_node::{Config, Expected, Node, NodeInfo, Tuning};
 use leasehold_proto::ClusterName;
 use leasehold_service::{audit, container, http, logging, security};
 use leasehold_shard::{LockBudget, TableTuning};
-use leasehold_store::DataFolder;
+use leasehold_store::{ClaimedFolder, DataFolder, ReadAhead};
 use signal_hook::consts::{SIGINT, SIGTERM, SIGUSR1};
 use socket2::{Domain, Socket, Type};
 use std::io::Write;
@@ -143,23 +143,29 @@ pub fn run(args: Args, worker: Worker) -> Result<ExitCode> {
     }
 
     let options = leasehold_store::Options { memory_bytes, purge_period: *args.purge_within, ..Default::default() };
-    let listening = shared.clone();
-    let disk = DataFolder::open(&args.dir, options, move |event| listening.report(event))?;
-    let waker = |reactor: usize| {
-        let shared = shared.clone();
-        move || shared.mailboxes[reactor].wake()
-    };
-    let mut read_aheads = vec![disk.read_ahead(waker(0))?];
-    (1..reactors).for_each(|reactor| read_aheads.push(read_aheads[0].sibling(waker(reactor))));
-    let lookups = disk.early_lookups();
+    let mut folder = ClaimedFolder::claim(&args.dir, options)?;
+    let mut listener = Some(mio::net::TcpListener::from_std(listener));
+    let home = Arc::new(Home { advertised: address.clone(), bound, shared: shared.clone() });
+    let sets = (0..shared.outboxes.len()).map(|number| {
+        let calls = Calls::new(shared.clone(), Jobs::new(home.clone(), worker));
+        Ok(SocketSet::new(number, Clients::new(number, shared.clone(), listener.take(), calls)?))
+    });
+    let sets: Arc<[SocketSet]> = sets.collect::<Result<_>>()?;
     let remembered = shared.settings.cluster_files.read().map_or(Expected::None, Expected::Remembered);
     let expected = args.cluster.map_or(remembered, Expected::Required);
     let config = config(&args, &address, expected, reactors);
-    let resources = args.metrics.map(|_| Resources::new(&disk, config.tuning.lock_table.budget.clone()));
-    let started = Node::start(config, Box::new(disk), shared.clock.now());
-    shared.check()?;
-    let nodes = started.with_context(|| format!("cannot start from {}", args.dir.display()))?;
-    check_identity(&nodes[0], &address, &args)?;
+    let (nodes, read_aheads, lookups, resources) = start::serving(&shared, &sets, folder.format(), || {
+        start::note_heartbeats(&shared, &mut folder, |node| check_identity(node, &address, &args).is_ok());
+        let listening = shared.clone();
+        let disk = folder.open(move |event| listening.report(event))?;
+        let (read_aheads, lookups) = (read_aheads(&shared, &disk)?, disk.early_lookups());
+        let resources = args.metrics.map(|_| Resources::new(&disk, config.tuning.lock_table.budget.clone()));
+        let started = Node::start(config, Box::new(disk), shared.clock.now());
+        shared.check()?;
+        let nodes = started.with_context(|| format!("cannot start from {}", args.dir.display()))?;
+        Ok((nodes, read_aheads, lookups, resources))
+    })?;
+    check_identity(&nodes[0].info(), &address, &args)?;
     match (nodes[0].map(), expected) {
         (Some(map), _) => shared.settings.cluster_files.keep(map.name()),
         (None, Expected::None) => {
@@ -178,14 +184,8 @@ pub fn run(args: Args, worker: Worker) -> Result<ExitCode> {
     tracing::info!(%bound, ?dir, cores, memory_mib, connections, reactors, io_threads, version, "started");
     // Whoever started the node may wait for this line, or may be gone.
     let _ = writeln!(std::io::stdout(), "Listening on {bound}.");
-    let mut listener = Some(mio::net::TcpListener::from_std(listener));
     shared.set_node(nodes[0].info());
-    let home = Arc::new(Home { advertised: address, bound, shared: shared.clone() });
-    let sets = (0..shared.outboxes.len()).map(|number| {
-        let calls = Calls::new(shared.clone(), Jobs::new(home.clone(), worker), lookups.clone());
-        Ok(SocketSet::new(number, Clients::new(number, shared.clone(), listener.take(), calls)?))
-    });
-    let sets: Arc<[SocketSet]> = sets.collect::<Result<_>>()?;
+    sets.iter().for_each(|set| set.open(lookups.clone()));
     let parts = polls.reactors.into_iter().zip(nodes).zip(read_aheads);
     let reactors = parts.map(|((poll, mut node), ahead)| {
         node.read_ahead(Box::new(ahead));
@@ -195,6 +195,17 @@ pub fn run(args: Args, worker: Worker) -> Result<ExitCode> {
     shared.check()?;
     tracing::info!("stopped");
     Ok(ExitCode::SUCCESS)
+}
+
+/// One for each reactor.
+fn read_aheads(shared: &Arc<Shared>, disk: &DataFolder) -> Result<Vec<ReadAhead>> {
+    let waker = |reactor: usize| {
+        let shared = shared.clone();
+        move || shared.mailboxes[reactor].wake()
+    };
+    let mut all = vec![disk.read_ahead(waker(0))?];
+    (1..shared.mailboxes.len()).for_each(|reactor| all.push(all[0].sibling(waker(reactor))));
+    Ok(all)
 }
 
 /// The first reactor stays on the main thread.
@@ -273,7 +284,7 @@ fn grow_descriptor_table(any: &TcpListener, descriptors: usize) {
 }
 
 /// A folder that another node wrote must not answer in this one's place.
-fn check_identity(node: &Node, address: &str, args: &Args) -> Result<()> {
+fn check_identity(node: &NodeInfo, address: &str, args: &Args) -> Result<()> {
     let Some((cluster, id)) = node.identity() else { return Ok(()) };
     ensure!(
         args.cluster.is_none_or(|named| named.id == cluster),

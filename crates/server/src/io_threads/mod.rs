@@ -21,6 +21,7 @@ use anyhow::Result;
 use leasehold_machine::timing::SOCKETS_OVERDUE;
 use leasehold_proto::Notice;
 use leasehold_proto::wire::REACTORS_WITH_META_APART;
+use leasehold_store::EarlyLookups;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Registry, Token};
 use std::io;
@@ -52,6 +53,17 @@ pub struct SocketSet {
 impl SocketSet {
     pub fn new(number: usize, clients: Clients) -> SocketSet {
         SocketSet { number, descriptor: clients.descriptor(), clients: clients.into(), served_at: Clock.now().into() }
+    }
+
+    /// One round, while the node [starts](crate::start). Returns whether there was anything to do.
+    pub fn serve(&self) -> io::Result<bool> {
+        round(&mut self.lock())
+    }
+
+    /// See [`Clients::open`].
+    pub fn open(&self, lookups: EarlyLookups) {
+        self.lock().open(lookups);
+        self.served_at.store(Clock.now(), Relaxed);
     }
 
     fn watch(&self, registry: &Registry, is_on: bool) -> io::Result<()> {

@@ -31,7 +31,7 @@ impl Rig {
     fn new() -> Rig {
         let (shared, mut polls) = Shared::new(Settings { io_threads: 2, ..Settings::for_tests() }).unwrap();
         let mut node = shared.node();
-        node.format = leasehold_proto::format::NEWEST;
+        (node.format, node.start) = (leasehold_proto::format::NEWEST, 1);
         shared.set_node(node);
         let dir = tempfile::tempdir().unwrap();
         let options = Options { markers: dir.path().into(), ..Options::default() };
@@ -41,10 +41,11 @@ impl Rig {
         let home = Arc::new(Home { advertised: String::new(), bound: address, shared: shared.clone() });
         let set = |number| {
             let jobs = Jobs::new(home.clone(), |_, _, _| Box::pin(std::future::pending()));
-            let calls = Calls::new(shared.clone(), jobs, disk.early_lookups());
+            let calls = Calls::new(shared.clone(), jobs);
             SocketSet::new(number, Clients::new(number, shared.clone(), listener.take(), calls).unwrap())
         };
         let sets: Arc<[SocketSet]> = [0, 1].map(set).into();
+        sets.iter().for_each(|set| set.open(disk.early_lookups()));
         let spawn = |(number, poll): (usize, Poll)| {
             let (shared, sets) = (shared.clone(), sets.clone());
             std::thread::spawn(move || run(number, &sets, &shared, poll).unwrap())

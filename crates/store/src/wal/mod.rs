@@ -36,7 +36,7 @@ use std::time::Duration;
 use writer::{Message, Writer};
 
 pub use purge::{Purge, purged_at};
-pub use recovery::node_record;
+pub use recovery::{newest_node_record, node_record};
 
 struct Shared {
     folder: PathBuf,

@@ -96,18 +96,27 @@ pub fn node_record(folder: &Path) -> Result<Option<Bytes>> {
 fn last_sound_node_record(folder: &Path) -> Result<Option<Bytes>> {
     let mut last = None;
     for number in unless_damaged(segment::list(folder))?.unwrap_or_default() {
-        unless_damaged(Contents::read(folder, number).and_then(|contents| {
-            contents.records(|record, _| {
-                for (item, _) in &record.items {
-                    if let Item::Node(node) = item {
-                        last = Some(Bytes::copy_from_slice(node));
-                    }
-                }
-                Ok(())
-            })
-        }))?;
+        unless_damaged(find_node_record(folder, number, &mut last))?;
     }
     Ok(last)
+}
+
+/// Reads one segment, since each begins with the node's record, and changes no file. The older ones may be damaged.
+pub fn newest_node_record(folder: &Path) -> Result<Option<Bytes>> {
+    let mut last = None;
+    find_node_record(folder, *needed_segments(folder, &segment::list(folder)?)?.end(), &mut last)?;
+    Ok(last)
+}
+
+fn find_node_record(folder: &Path, number: u64, last: &mut Option<Bytes>) -> Result<usize> {
+    Contents::read(folder, number)?.records(|record, _| {
+        for (item, _) in &record.items {
+            if let Item::Node(node) = item {
+                *last = Some(Bytes::copy_from_slice(node));
+            }
+        }
+        Ok(())
+    })
 }
 
 /// `None` if there is no segment.
