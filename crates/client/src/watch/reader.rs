@@ -118,9 +118,9 @@ impl Reader {
 
     pub fn stall(&self) -> Option<Stall> {
         let waited = self.asked_at?.elapsed();
-        let awaited = self.feed.calls(0).filter(|&call| self.wanted_share.is_empty() && self.feed.waits_for(call));
+        let shards = || if self.wanted_share.is_empty() { self.feed.awaited_shards() } else { Vec::new() };
         let silent = waited.min(self.client.pool().drivers[0].dialer.data_at.lock().elapsed());
-        (waited >= STALL).then(|| Stall { waited, silent, shards: awaited.map(|call| call.shard).collect() })
+        (waited >= STALL).then(|| Stall { waited, silent, shards: shards() })
     }
 
     /// It may be empty.

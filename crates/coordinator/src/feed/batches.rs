@@ -3,10 +3,11 @@
 //! Invariant: each part of a commit, which is what it wrote on one shard, waits in that shard's line, or is in one ask, or has come.
 //!
 //! Each shard is read at its own pace. An ask takes all that waits for its shard, of whichever batches, so a slow shard
-//! gets fewer and larger ones. It has about a page, so those of a busy shard go side by side.
+//! gets fewer and larger ones. It has about a page, so those of a busy shard go side by side. Only a few begin at once, since
+//! the size of the commits is a guess.
 
 use super::listing::Listed;
-use super::{Committed, FeedCall, LISTED_BYTES, share_of_round, write_bytes};
+use super::{Committed, FeedCall, LISTED_BYTES, PAGES_IN_ROUND, share_of_round, write_bytes};
 use crate::{Cursor, MS, Micros};
 use leasehold_proto::*;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -168,7 +169,8 @@ impl Batches {
                 continue;
             }
             let waiting = std::mem::take(waiting);
-            for commits in waiting.chunks(waiting.len().div_ceil(waiting.len().div_ceil(in_page))) {
+            let side_by_side = waiting.len().div_ceil(in_page).min(PAGES_IN_ROUND);
+            for commits in waiting.chunks(waiting.len().div_ceil(side_by_side).min(MAX_LISTED)) {
                 let page = share_of_round(page, commits.len(), missing).max(page.min(cost * commits.len()) as u32);
                 (*rounds, *asks, self.pages) = (*rounds + 1, *asks + 1, self.pages + page as usize);
                 self.asks.insert(*rounds, Ask { shard, commits: commits.to_vec(), resume: None, page });

@@ -22,6 +22,7 @@ use crate::{Cursor, Error, MS, Micros};
 use batches::{Batch, Batches};
 use leasehold_proto::*;
 use listing::Listing;
+use std::collections::BTreeSet;
 
 /// How long commits gather after a batch that has reached the present, unless there are many shards.
 pub const FEED_PAUSE: Micros = 40 * MS;
@@ -293,6 +294,12 @@ impl Feed {
     /// Whether the next batch needs this call. The failure of any other need not be reported yet.
     pub fn waits_for(&self, call: FeedCall) -> bool {
         if self.has_listed() { self.batches.waits_for(call) } else { self.listing.waits_for(call) }
+    }
+
+    /// Those of the calls that it [waits for](Feed::waits_for), each once.
+    pub fn awaited_shards(&self) -> Vec<GroupId> {
+        let awaited = self.calls(0).filter(|&call| self.waits_for(call));
+        Vec::from_iter(BTreeSet::from_iter(awaited.map(|call| call.shard)))
     }
 
     /// Takes the reply to the call's last request.

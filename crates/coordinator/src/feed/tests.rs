@@ -181,6 +181,25 @@ fn every_commit_comes_once_whatever_the_order_of_replies_and_rounds() {
 }
 
 #[test]
+fn a_batch_of_large_commits_does_not_make_a_call_of_each_small_one_that_follows() {
+    let value = |number| if number == 1 { &[0; 400_000][..] } else { &[0; 500] };
+    let mut shards = Shards { count: 2, commits: 0, gap: MS, value };
+    let (mut feed, mut calls) = (shards.feed(limits::CHUNK_BYTES), 0);
+    for commits in [1, 3_000] {
+        shards.commits = commits;
+        while feed.cursor().complete_through() < shards.at(commits) {
+            assert_eq!(feed.awaited_shards(), [0, 1]);
+            for call in Vec::from_iter(feed.calls(0)) {
+                feed.answer(call, shards.answer(call.shard.into(), feed.request(call).unwrap())).unwrap();
+                calls += 1;
+            }
+            feed.take();
+        }
+    }
+    assert!(calls < 50, "{calls} calls");
+}
+
+#[test]
 fn a_quiet_feed_makes_one_round_at_a_time() {
     for (gap, interval) in [(10 * MS, None), (MS, Some(2_048 * MS)), (10, Some(FEED_PAUSE))] {
         let shards = Shards { count: 12, commits: 5_000, gap, value: |_| b"sold" };
