@@ -150,6 +150,7 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 ## Growing and upgrading a cluster
 
 - [splits](splits.md): A shard splits in place, and its replicas move afterwards.
+- [parting-twins](parting-twins.md): The parts of a split shard move apart in calm times, and so does a follower that stays starved.
 - [splits-coordinator](splits-coordinator.md): A coordinator plans its transactions again after a split.
 - [forking-a-store](forking-a-store.md): The halves of a split share their files.
 - [placement](placement.md): Where replicas go, and when a leader goes back.

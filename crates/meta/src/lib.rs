@@ -5,6 +5,7 @@
 //! rebuilt by each leader from what the shards keep telling it.
 
 pub mod calendar;
+mod calm;
 mod consumers;
 mod foreign;
 mod last_follower;
@@ -24,6 +25,7 @@ mod timeline;
 mod unsafe_recovery;
 pub mod usage;
 
+pub use calm::Delays;
 pub use last_follower::LastFollower;
 pub use planner::Health;
 
@@ -134,6 +136,7 @@ struct Leader {
     /// The moves that only wait to delete the old replica's store.
     arrived: Vec<Move>,
     last_follower: last_follower::Watch,
+    calm: calm::Calm,
     oracle: Oracle,
     /// While there is one, the oracle is silent and the map stands still.
     unsafe_recovery: Option<UnsafeRecovery>,
@@ -238,30 +241,39 @@ impl Meta {
         self.leader.as_mut()?.splits.next_step(&self.applied.map, is_known, micros)
     }
 
-    /// For the leader, every second. Returns the moves that it has begun.
-    pub fn review_last_followers(&mut self, micros: u64, usage: &usage::Usage, last: &[LastFollower]) -> Vec<Move> {
+    /// For the leader, every second: starts the moves that are due. Returns those that leave a slow follower.
+    pub fn plan(
+        &mut self,
+        micros: u64,
+        health: &Health,
+        usage: &usage::Usage,
+        last: &[LastFollower],
+        delays: &Delays,
+    ) -> Vec<Move> {
         let Some(leader) = self.leader.as_mut().filter(|leader| leader.unsafe_recovery.is_none()) else {
             return Vec::new();
         };
+        let is_calm = leader.calm.review(micros, &leader.map, health, delays);
         let mut watch = std::mem::take(&mut leader.last_follower);
-        let begun = leader.change_map(|map| watch.review(micros, map, usage, last));
+        watch.note_starved(micros, &delays.starved);
+        let begun = leader.change_map(|map| {
+            let mut begun = watch.review(micros, map, usage, last);
+            begun.extend(is_calm.then(|| watch.forestall(micros, map, usage, delays)).flatten());
+            begun
+        });
         leader.last_follower = watch;
-        begun
-    }
-
-    /// For the leader: starts the moves that are due.
-    pub fn plan(&mut self, micros: u64, health: &Health, usage: &usage::Usage) {
-        let Some(leader) = self.leader.as_mut().filter(|leader| leader.unsafe_recovery.is_none()) else { return };
         if let moved @ [_, ..] = &std::mem::take(&mut leader.moved)[..] {
             leader.change_map(|map| moved.iter().for_each(|&done| placement::moved(map, done)));
         }
-        let health = &Health { slow: leader.last_follower.lately_left(micros), ..health.clone() };
+        let health = Health { slow: leader.last_follower.lately_left(micros), is_calm, ..health.clone() };
         let (inputs, with) = ((leader.map.epoch, health.clone()), (usage.disks_known(), micros / REPLAN_MICROS));
         if leader.planned != inputs || leader.planned_with != with {
-            let arrived = leader.arrived.clone();
-            leader.change_map(|map| planner::plan(map, health, usage, &arrived));
+            // Who is starved changes at every look, and is no reason for a pass.
+            let (health, arrived) = (Health { starved: delays.starved.clone(), ..health }, leader.arrived.clone());
+            leader.change_map(|map| planner::plan(map, &health, usage, &arrived));
             (leader.planned, leader.planned_with) = (inputs, with);
         }
+        begun
     }
 }
 
@@ -393,6 +405,7 @@ impl Machine for Meta {
             moved: Vec::new(),
             arrived: Vec::new(),
             last_follower: Default::default(),
+            calm: Default::default(),
             unsafe_recovery: None,
             is_outdated: false,
             leapt_to: Timestamp::NONE,

@@ -62,6 +62,11 @@ pub fn command(map: &mut ClusterMap, command: Command) -> Result<(), String> {
     Ok(())
 }
 
+pub fn begin_move(map: &mut ClusterMap, group: GroupId, from: NodeId, to: NodeId) {
+    replicas_mut(map, group).push(to);
+    map.moves.push(Move { group, from, to, epoch: map.epoch + 1 });
+}
+
 /// The group of a move that was called off says which replica it has let go: the newcomer, or the old one after all.
 pub fn moved(map: &mut ClusterMap, done: Move) {
     let called_off = Move { from: done.to, ..done };

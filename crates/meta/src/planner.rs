@@ -1,17 +1,20 @@
-//! Decides where replicas should move: apart by zone, off disks that are nearly full, into the zones that should lead, and then
-//! evenly by number.
+//! Decides where replicas should move: apart by zone, off disks that are nearly full, into the zones that should lead, apart
+//! from their [twins], and then evenly by number.
 //!
 //! Invariant: while the cluster has three zones, no move gives one of them a group's majority. A lost zone's replicas stay missing.
 //!
 //! It runs on the meta leader's loop, so a pass compares each group with a short list of nodes and not with all,
 //! and starts a bounded number of moves.
 
-use super::placement::{replicas_mut, staying_replicas};
+mod twins;
+
+use super::placement::{begin_move, replicas_mut, staying_replicas};
 use super::split::pinned_groups;
 use super::usage::{Space, Usage};
 use leasehold_proto::*;
 use rustc_hash::FxHashMap;
 use std::collections::BTreeSet;
+use twins::Twins;
 
 /// The replicas that may be on their way to one node.
 pub(super) const MAX_ARRIVING: usize = 2;
@@ -31,6 +34,10 @@ pub struct Health {
     pub dead: Vec<NodeId>,
     /// Replicas have lately left them for being slow. They get only those that cannot wait.
     pub slow: Vec<NodeId>,
+    /// See [`crate::calm`].
+    pub is_calm: bool,
+    /// They take no part in a copy that is made only in calm times.
+    pub starved: Vec<NodeId>,
 }
 
 #[derive(Clone, Copy)]
@@ -59,6 +66,11 @@ pub(super) fn room_for(usage: &Usage, group: GroupId) -> u64 {
     usage.weight(group).bytes.saturating_mul(2)
 }
 
+/// Those of a group's other `hosts` that are in the zone of `host`, if that takes the place of `from`.
+fn clashes(hosts: &[&Host], from: &Host, host: &Host) -> usize {
+    hosts.iter().filter(|other| other.id != from.id && other.zone == host.zone && host.zone != 0).count()
+}
+
 /// The nodes, as one pass has left them so far.
 struct Hosts {
     by_id: FxHashMap<NodeId, Host>,
@@ -70,6 +82,9 @@ struct Hosts {
     lead_zones: Vec<usize>,
     keeps_zones_apart: bool,
     shortlist: Vec<Host>,
+    twins: Twins,
+    /// The groups that can begin no move.
+    moving: BTreeSet<GroupId>,
 }
 
 impl Hosts {
@@ -100,7 +115,9 @@ impl Hosts {
         let open = open.map(|host| host.order(usual_room)).collect();
         let lead_zones = map.lead_zones().iter().filter_map(|zone| zones.get(zone.as_str()).copied()).collect();
         let keeps_zones_apart = map.keeps_zones_apart();
-        let mut hosts = Hosts { open, usual_room, lead_zones, keeps_zones_apart, by_id, shortlist: Vec::new() };
+        let moving = map.moves.iter().map(|under_way| under_way.group).chain(pinned_groups(map)).collect();
+        let (shortlist, twins) = (Vec::new(), Twins::new(map));
+        let mut hosts = Hosts { open, usual_room, lead_zones, keeps_zones_apart, by_id, shortlist, twins, moving };
         hosts.draw_up_shortlist();
         hosts
     }
@@ -117,13 +134,18 @@ impl Hosts {
         self.shortlist = listed.map(|(_, _, id, _)| self.by_id[id]).collect();
     }
 
-    fn begin(&mut self, from: NodeId, to: NodeId, room: u64) {
+    fn begin(&mut self, map: &mut ClusterMap, usage: &Usage, group: GroupId, from: NodeId, to: NodeId) {
+        if group != META {
+            self.twins.begin(map.replicas(group), from, to);
+        }
+        begin_move(map, group, from, to);
+        self.moving.insert(group);
         for id in [from, to] {
             let host = self.by_id.get_mut(&id).expect("replicas are on known nodes");
             let was_open = self.open.remove(&host.order(self.usual_room));
             if id == to {
                 host.load += 1;
-                host.expect(room);
+                host.expect(room_for(usage, group));
             } else {
                 (host.load, host.needs_relief) = (host.load - 1, false);
             }
@@ -144,10 +166,7 @@ impl Hosts {
             return None;
         }
         let hosts: Vec<&Host> = replicas.iter().map(|id| &self.by_id[id]).collect();
-        // Of `host` in the place of `from`.
-        let clashes = |from: &Host, host: &Host| {
-            hosts.iter().filter(|other| other.id != from.id && other.zone == host.zone && host.zone != 0).count()
-        };
+        let clashes = |from: &Host, host: &Host| clashes(&hosts, from, host);
         let is_crowded = |from: &Host, host: &Host| self.keeps_zones_apart && clashes(from, host) > 0;
         // Lower is better: first for clashes of zones, then for the disk, the zone's rank and the load.
         let rank = |from: &Host, host: &Host| {
@@ -160,10 +179,17 @@ impl Hosts {
             let clashes = clashes(from, host);
             (clashes, host.needs_relief && room > 0, zone_cost(clashes, host.rank), load)
         };
+        // It costs lookups, so it is only for moves that may be made.
+        let with_twins = |from: &Host, host: &Host| {
+            let (clashes, disk, zone, load) = rank(from, host);
+            (clashes, disk, zone, group != META && self.twins.are_more(replicas, from.id, host.id), load)
+        };
         let has_room = |to: &Host| if repairing { room < to.space.free } else { room < to.space.spare && !to.is_slow };
         let best = |from| {
             let fits = |to: &&Host| !replicas.contains(&to.id) && has_room(to) && !is_crowded(from, to);
-            self.shortlist.iter().filter(fits).min_by_key(|to| (room >= to.space.spare, rank(from, to)))
+            let staying = rank(from, from);
+            let better = self.shortlist.iter().filter(fits).filter(|to| repairing || rank(from, to) < staying);
+            better.min_by_key(|to| (room >= to.space.spare, with_twins(from, to)))
         };
         let (from, to) = if repairing {
             let need = |host: &Host| (health.dead.contains(&host.id), host.draining, is_crowded(host, host));
@@ -174,7 +200,8 @@ impl Hosts {
             offers.max_by_key(|(from, _)| (need(from), crowding(from)))?
         } else {
             let offers = hosts.iter().filter_map(|&from| Some((from, best(from)?)));
-            offers.filter(|(from, to)| rank(from, to) < rank(from, from)).max_by_key(|(from, _)| rank(from, from))?
+            let offers = offers.filter(|(from, to)| with_twins(from, to) < with_twins(from, from));
+            offers.max_by_key(|(from, _)| rank(from, from))?
         };
         (to.arriving < MAX_ARRIVING).then_some((from.id, to.id))
     }
@@ -204,23 +231,21 @@ pub fn plan(map: &mut ClusterMap, health: &Health, usage: &Usage, arrived: &[Mov
     let moves = map.moves.iter().map(|&it| if is_doomed(&it) { Move { from: it.to, epoch, ..it } } else { it });
     map.moves = moves.collect();
     let (mut hosts, most) = (Hosts::new(map, health, usage, arrived), map.moves.len() + MOVES_IN_PASS);
-    let mut moving: BTreeSet<GroupId> = map.moves.iter().map(|under_way| under_way.group).collect();
-    moving.extend(pinned_groups(map));
     for repairing in [true].into_iter().chain((health.silent == health.dead).then_some(false)) {
+        if !repairing && health.is_calm {
+            hosts.part_twins(map, health, usage);
+        }
         for group in map.groups() {
             if map.moves.len() < most
-                && !moving.contains(&group)
+                && !hosts.moving.contains(&group)
                 && let Some((from, to)) =
                     hosts.next_move(group, map.replicas(group), room_for(usage, group), health, repairing)
             {
-                replicas_mut(map, group).push(to);
-                map.moves.push(Move { group, from, to, epoch });
-                moving.insert(group);
-                hosts.begin(from, to, room_for(usage, group));
+                hosts.begin(map, usage, group, from, to);
             }
         }
     }
-    for group in map.groups().filter(|group| !moving.contains(group)) {
+    for group in map.groups().filter(|group| !hosts.moving.contains(group)) {
         replicas_mut(map, group).sort_by_key(|id| hosts.by_id[id].rank);
     }
     if map.moves.is_empty() {
@@ -237,7 +262,7 @@ mod tests {
     const GB: u64 = 1 << 30;
 
     /// Each shard takes 10 GB of a disk of `size` GB, which is nearly full with 10 GB left.
-    fn usage(map: &ClusterMap, size: impl Fn(NodeId) -> u64) -> Usage {
+    pub fn usage(map: &ClusterMap, size: impl Fn(NodeId) -> u64) -> Usage {
         let (mut usage, mut held) = (Usage::default(), FxHashMap::<NodeId, u64>::default());
         map.shards.iter().flatten().for_each(|&id| *held.entry(id).or_default() += 10);
         for &NodeInfo { id, .. } in &map.nodes {
@@ -257,12 +282,12 @@ mod tests {
         super::plan(map, health, &usage(map, |_| 100_000), &[]);
     }
 
-    fn cluster(zones: &[&str], shards: u32) -> ClusterMap {
+    pub fn cluster(zones: &[&str], shards: u32) -> ClusterMap {
         let nodes = zones.iter().enumerate().map(|(at, zone)| (format!("n{at}:1"), zone.to_string())).collect();
         ClusterMap::new(1, nodes, shards, 3, 0).unwrap()
     }
 
-    fn add(map: &mut ClusterMap, zone: &str) {
+    pub fn add(map: &mut ClusterMap, zone: &str) {
         let address = format!("new{}:1", map.last_node);
         command(map, Command::AddNode { address, zone: zone.into() }).unwrap();
     }
@@ -285,7 +310,7 @@ mod tests {
         panic!("the map keeps changing");
     }
 
-    fn held(map: &ClusterMap, node: NodeId) -> usize {
+    pub fn held(map: &ClusterMap, node: NodeId) -> usize {
         map.groups().filter(|&group| map.replicas(group).contains(&node)).count()
     }
 
@@ -335,7 +360,7 @@ mod tests {
     }
 
     fn dead(nodes: &[NodeId]) -> Health {
-        Health { silent: nodes.into(), dead: nodes.into(), slow: vec![] }
+        Health { silent: nodes.into(), dead: nodes.into(), ..Health::default() }
     }
 
     /// As an operator gives a zone up. The replicas have yet to move.
@@ -424,7 +449,7 @@ mod tests {
     fn a_zone_that_is_removed_is_rebuilt_only_as_far_as_the_other_disks_allow() {
         let mut map = cluster(&["a", "b", "c", "a", "b", "c"], 12);
         give_up(&mut map, &[3, 6]);
-        settle_on_disks(&mut map, &Health { silent: vec![3, 6], dead: vec![3, 6], slow: vec![] }, |_| 95);
+        settle_on_disks(&mut map, &Health { silent: vec![3, 6], dead: vec![3, 6], ..Health::default() }, |_| 95);
         assert_eq!(held(&map, 3) + held(&map, 6), 4);
     }
 
@@ -454,7 +479,7 @@ mod tests {
         settle(&mut map, &Health::default());
         assert!(is_clear(&map) && map.meta == meta);
 
-        settle(&mut map, &Health { silent: vec![meta[0]], dead: vec![meta[0]], slow: vec![] });
+        settle(&mut map, &Health { silent: vec![meta[0]], dead: vec![meta[0]], ..Health::default() });
         assert!(is_clear(&map) && !map.meta.contains(&meta[0]));
     }
 
@@ -479,9 +504,9 @@ mod tests {
     #[test]
     fn a_dead_node_loses_its_replicas_and_a_silent_one_keeps_them() {
         let mut map = cluster(&[""; 4], 11);
-        settle(&mut map, &Health { silent: vec![2], dead: vec![], slow: vec![] });
+        settle(&mut map, &Health { silent: vec![2], dead: vec![], ..Health::default() });
         assert_eq!(held(&map, 2), 9);
-        settle(&mut map, &Health { silent: vec![2], dead: vec![2], slow: vec![] });
+        settle(&mut map, &Health { silent: vec![2], dead: vec![2], ..Health::default() });
         assert_eq!(held(&map, 2), 0);
     }
 
@@ -503,7 +528,7 @@ mod tests {
         add(&mut map, "");
         plan(&mut map, &Health::default());
         let late_report = map.moves[0];
-        let health = Health { silent: vec![4], dead: vec![4], slow: vec![] };
+        let health = Health { silent: vec![4], dead: vec![4], ..Health::default() };
         plan(&mut map, &health);
         moved(&mut map, late_report);
         settle(&mut map, &health);
@@ -515,7 +540,7 @@ mod tests {
         let mut map = cluster(&[""; 3], 4);
         add(&mut map, "");
         plan(&mut map, &Health::default());
-        let health = Health { silent: vec![4], dead: vec![], slow: vec![] };
+        let health = Health { silent: vec![4], dead: vec![], ..Health::default() };
         plan(&mut map, &health);
         assert!(!map.moves.is_empty() && map.moves.iter().all(|under_way| under_way.from != under_way.to));
         command(&mut map, Command::Drain { node: 4 }).unwrap();

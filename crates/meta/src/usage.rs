@@ -11,6 +11,9 @@ use std::collections::BTreeMap;
 /// A node that has not reported a shard for this long no longer counts as its leader.
 const LIFE: u64 = 2_500 * MS;
 
+/// For so long an heir works off its shards' backlog, takes their callers' connections, and reads cold rows.
+const SETTLING: u64 = 10_000 * MS;
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Report {
     pub space: Option<Space>,
@@ -25,10 +28,12 @@ pub struct Space {
     pub spare: u64,
 }
 
+/// A shard with so many calls a second gains enough from a follower that is not starved to pay for a copy.
+pub const BUSY: u32 = 100;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Weight {
     pub bytes: u64,
-    /// Only a meta leader of format 7 plans by it.
     pub calls_per_sec: u32,
     /// Its commits are slow, and this is the only follower that answers. Or it is busy, and both followers are starved.
     pub held_up_by: Since<8, Option<NodeId>>,
@@ -39,13 +44,28 @@ pub struct Usage {
     disks: BTreeMap<NodeId, Space>,
     /// With who said so, and when.
     shards: BTreeMap<GroupId, (Weight, NodeId, u64)>,
+    /// Each node that has not reported since another took a shard over from it, that other, and when that was.
+    heirs: BTreeMap<(NodeId, NodeId), u64>,
 }
 
 impl Usage {
     pub fn hear(&mut self, micros: u64, from: NodeId, Report { space, shards }: Report) {
         self.disks.extend(space.map(|space| (from, space)));
-        let shards = shards.into_iter().filter(|&(shard, _)| shard < MAX_SHARDS);
-        self.shards.extend(shards.map(|(shard, weight)| (shard, (weight, from, micros))));
+        self.heirs.extract_if((from, 0)..=(from, NodeId::MAX), |_, _| true).for_each(drop);
+        for (shard, weight) in shards.into_iter().filter(|&(shard, _)| shard < MAX_SHARDS) {
+            let earlier = self.shards.insert(shard, (weight, from, micros)).filter(|&(_, leader, _)| leader != from);
+            self.heirs.extend(earlier.map(|(_, leader, _)| ((leader, from), micros)));
+        }
+    }
+
+    /// The last to report it.
+    pub fn leader(&self, shard: GroupId) -> Option<NodeId> {
+        self.shards.get(&shard).map(|&(_, leader, _)| leader)
+    }
+
+    /// Whether it has just taken a shard over from a node that has gone.
+    pub fn is_new_heir(&self, micros: u64, node: NodeId) -> bool {
+        self.heirs.iter().any(|(&(_, heir), &at)| heir == node && micros < at + SETTLING)
     }
 
     /// All that a node's reactors have just said.

@@ -5,18 +5,18 @@ use super::io::Io;
 use super::transport::message::Part;
 use super::{GREETING, Node};
 use leasehold_machine::timing::MS;
-use leasehold_meta::usage::{Report, Space, Weight};
-use leasehold_meta::{Health, LastFollower};
+use leasehold_meta::usage::{BUSY, Report, Space, Weight};
+use leasehold_meta::{Delays, Health, LastFollower};
 use leasehold_proto::format::Since;
 use leasehold_proto::{GroupId, META, Move, NodeId};
 use std::cmp::Reverse;
 
-/// A large cluster's meta nodes have been sized for that work, and the others may be far smaller, or busy with shards. So the
-/// meta group leaves one only if its delay is this long, as when its host takes 60%.
+/// The delay of a node whose host takes 60%. A large cluster's meta nodes have been sized for that work, and the others may be
+/// far smaller, or busy with shards. So the meta group leaves one only then.
 const STARVED: u64 = 60 * MS;
 
-/// A shard with so many calls a second gains enough from a follower that is not starved to pay for a copy.
-const BUSY: u32 = 100;
+/// A cluster is strained while most of its nodes have this delay.
+const STRAINED: u64 = STARVED / 2;
 
 impl Node {
     /// Called at every tick.
@@ -51,26 +51,50 @@ impl Node {
 
     /// Called every second. Does nothing unless the node leads the meta group.
     pub(super) fn run_planner(&mut self, health: &Health) {
-        let last = self.last_followers();
+        let (last, delays) = self.slow_nodes();
         let Some(meta) = self.replicas.get_mut(&META).and_then(|replica| replica.exec.serving_meta()) else { return };
-        for Move { group, from, to, .. } in meta.review_last_followers(self.io.now, &self.greetings.usage, &last) {
+        for Move { group, from, to, .. } in meta.plan(self.io.now, health, &self.greetings.usage, &last, &delays) {
             self.io
                 .tell(group, format!("it waits for a slow follower, so that replica moves from node {from} to {to}"));
         }
-        meta.plan(self.io.now, health, &self.greetings.usage);
         self.woken.push(META);
     }
 
-    /// Those that hold up the oracle, or a shard's commits.
-    fn last_followers(&self) -> Vec<LastFollower> {
+    /// Those that hold up the oracle, or a shard's commits, and those that are slow for any group.
+    fn slow_nodes(&self) -> (Vec<LastFollower>, Delays) {
         let Io { id: own, now, transport, map, health, .. } = &self.io;
-        let Some(meta) = self.replicas.get(&META).filter(|replica| replica.raft.is_leader()) else { return Vec::new() };
+        let Some(meta) = self.replicas.get(&META).filter(|replica| replica.raft.is_leader()) else {
+            return Default::default();
+        };
         let delay = |id| if id == *own { health.vitals.delay() } else { transport.delay_of(*now, id) };
         let is_there = |&id: &NodeId| id == *own || transport.has_worked(*now, id, now.saturating_sub(2 * GREETING));
         let nodes = Vec::from_iter(map.nodes.iter().map(|node| node.id).filter(is_there));
         let last =
             meta.raft.last_follower(*now).map(|id| (META, id)).into_iter().chain(self.greetings.usage.held_up(*now));
-        with_replacements(last, nodes, delay, |id| map.is_reserved(id))
+        let delays = delays(&Vec::from_iter(nodes.iter().copied().filter(|&id| !map.is_reserved(id))), delay);
+        (with_replacements(last, nodes, delay, |id| map.is_reserved(id)), delays)
+    }
+}
+
+fn usual(nodes: &[NodeId], delay: impl Fn(NodeId) -> Delay) -> Delay {
+    let mut delays = Vec::from_iter(nodes.iter().map(|&id| delay(id)));
+    delays.sort_unstable();
+    delays.get(delays.len() / 2).copied().unwrap_or(Delay::MAX)
+}
+
+/// One that is only less slow would be the next to be replaced.
+fn quicker_than(slow: Delay, nodes: &[NodeId], usual: Delay, delay: impl Fn(NodeId) -> Delay) -> Vec<NodeId> {
+    let is_quicker = |&id: &NodeId| delay(id) <= usual.max(Delay::of(5 * MS)) && slow.is_far_above(delay(id));
+    nodes.iter().copied().filter(is_quicker).collect()
+}
+
+fn delays(nodes: &[NodeId], delay: impl Fn(NodeId) -> Delay) -> Delays {
+    let usual = usual(nodes, &delay);
+    let is_starved = |&id: &NodeId| delay(id) >= Delay::of(STARVED) && delay(id).is_far_above(usual);
+    Delays {
+        starved: nodes.iter().copied().filter(is_starved).collect(),
+        quick: quicker_than(Delay::of(STARVED), nodes, usual, &delay),
+        is_strained: usual >= Delay::of(STRAINED),
     }
 }
 
@@ -83,10 +107,8 @@ fn with_replacements(
 ) -> Vec<LastFollower> {
     nodes.retain(|&id| !is_reserved(id));
     nodes.sort_by_cached_key(|&id| delay(id));
-    // One that is only less slow would be the next to be replaced.
-    let usual = nodes.get(nodes.len() / 2).map_or(Delay::MAX, |&id| delay(id));
-    let is_quicker = |id, slow| delay(id) <= usual.max(Delay::of(5 * MS)) && delay(slow).is_far_above(delay(id));
-    let quicker = |slow| nodes.iter().copied().filter(|&id| is_quicker(id, slow)).collect();
+    let usual = usual(&nodes, &delay);
+    let quicker = |slow| quicker_than(delay(slow), &nodes, usual, &delay);
     let last = last.filter(|&(group, id)| group != META || !is_reserved(id) || delay(id) >= Delay::of(STARVED));
     let mut last = Vec::from_iter(last.map(|(group, id)| LastFollower { group, id, quicker: quicker(id) }));
     last.sort_by_key(|it| Reverse(delay(it.id)));
@@ -109,6 +131,16 @@ mod tests {
             Vec::from_iter(last.into_iter().flat_map(|it| it.quicker))
         };
         assert_eq!([offers(5, &[]), offers(5, &[5]), offers(6, &[1, 6])], [vec![1], vec![], vec![2, 3]]);
+    }
+
+    #[test]
+    fn a_node_is_starved_only_beside_others_that_are_not_and_a_cluster_strained_only_if_most_are_slow() {
+        let of = |nodes: &[NodeId]| {
+            let Delays { starved, quick, is_strained } = delays(nodes, delay);
+            (starved, quick, is_strained)
+        };
+        assert_eq!(of(&[1, 2, 3, 5, 6]), (vec![6], vec![1, 2, 3], false));
+        assert_eq!([of(&[1, 5, 6]), of(&[1, 6, 6])], [(vec![6], vec![1], true), (vec![], vec![1], true)]);
     }
 
     #[test]

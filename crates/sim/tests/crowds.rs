@@ -276,6 +276,20 @@ fn a_busy_shard_replaces_one_of_two_starved_followers_and_none_of_one() {
 }
 
 #[test]
+fn a_follower_that_stays_starved_in_calm_times_is_gone_when_the_other_is_lost() {
+    let mut crowd = Crowd::new(1, 4, AMPLE);
+    crowd.steal([0, 90, 0]);
+    crowd.run(25_000, 120, 10);
+    assert_eq!(crowd.moved(), 0, "most spells end sooner");
+    let during = crowd.run(45_000, 120, 10);
+    assert_eq!((crowd.moved(), during.refused + during.failed), (1, 0), "{during:?}");
+    crowd.power_off_follower();
+    let after = crowd.run(1_000, 120, 10);
+    assert!(after.slowest_ms < 20, "{after:?}");
+    assert_eq!(crowd.violations(), []);
+}
+
+#[test]
 fn a_starved_last_follower_relays_nothing() {
     let mut crowd = Crowd::new(1, 200, AMPLE);
     crowd.power_off_follower();

@@ -6,6 +6,7 @@ mod unsafe_recoveries;
 
 use crate::cluster::{Cluster, SHARD};
 use leasehold_proto::*;
+use std::collections::BTreeSet;
 
 const CHILD: GroupId = 1;
 const ROWS: usize = 24;
@@ -114,6 +115,31 @@ fn children_split_again_and_then_spread_to_new_nodes() {
     cluster.wait_for(20_000, |cluster| (1..=6).all(|id| cluster.node(id).status().replicas.len() == 3));
     await_copies(&mut cluster);
     assert_whole(&mut cluster, 1);
+}
+
+#[test]
+fn the_parts_of_a_shard_move_apart_once_a_lost_zone_has_been_back_for_a_minute() {
+    let unborn = Cluster::unborn(3, 12, |tuning| tuning.dead_after_ms = 300_000);
+    let mut cluster = unborn.founded_in(|id| format!("z{}", id % 3), 3, 4, 600_000);
+    cluster.pass(1_200);
+    for shards in 5..=8 {
+        plan(&mut cluster, shards);
+        await_end(&mut cluster, 1, shards);
+    }
+    cluster.pass(5_000);
+    let sets = |cluster: &mut Cluster| {
+        let set = |replicas: &Vec<NodeId>| BTreeSet::from_iter(replicas.iter().copied());
+        BTreeSet::from_iter(map(cluster, 1).shards.iter().map(set))
+    };
+    let (together, zone) = (sets(&mut cluster), [2, 5, 8, 11]);
+    assert!(together.len() < 8, "{together:?}");
+    zone.into_iter().for_each(|id| cluster.kill(id));
+    cluster.pass(10_000);
+    zone.into_iter().for_each(|id| cluster.start(id));
+    cluster.pass(55_000);
+    assert_eq!(sets(&mut cluster), together);
+    cluster.wait_for(40_000, |cluster| map(cluster, 1).moves.is_empty() && sets(cluster).len() == 8);
+    assert!(sets(&mut cluster).iter().all(|set| BTreeSet::from_iter(set.iter().map(|id| id % 3)).len() == 3));
 }
 
 #[test]
