@@ -68,7 +68,9 @@ def a_gateways_old_certificate_can_be_revoked_once_the_transactions_from_before_
     w: World,
 ) -> None:
     w.needs("renewal")
-    cluster = Secured(w, ours := certs(w.folder / "ours", *HOSTS))
+    ours = certs(w.folder / "ours", *HOSTS)
+    # A revocation reaches the folders in `ours` by itself, and the node must hear of it only after the clients.
+    cluster = Secured(w, Path(shutil.copytree(ours, w.folder / "in-use")))
     own, folder = (Path(shutil.copytree(ours / name, w.folder / name)) for name in ("gateway", "client"))
     gateway = cluster.gateway_with(own)
     app = w.client(way := Proxy(gateway.address), tls=str(folder), lease_ms=LONG_MS)
@@ -91,6 +93,7 @@ def a_gateways_old_certificate_can_be_revoked_once_the_transactions_from_before_
         witness.get("seat")
         shutil.copy(certs(ours, "--revoke", "gateway") / "revoked.pem", folder)
         eventually(lambda: not tries(lambda: [witness.get("seat")], "unavailable"))
+        cluster.tell_node(ours / "revoked.pem")
         time.sleep(1.5)
         after.put("after", "ann")
     assert app.get("after") == "ann"

@@ -34,6 +34,12 @@ class Secured:
     def gateway_with(self, folder: Path) -> Gateway:
         return Gateway(self._w.spawn, self.node, "--threads", "2", "--tls", str(folder))
 
+    def tell_node(self, revoked: Path) -> None:
+        shutil.copy(revoked, self.folder / "node")
+        self.process.send_signal(signal.SIGHUP)
+        # From then on it serves the listed gateways on no connection, new or old.
+        eventually(lambda: 'took up new TLS files certificate="node"' in self._w.log())
+
 
 class Theft(Secured):
     """Its gateway goes on with a revoked certificate, and neither that nor the node has heard."""
@@ -44,12 +50,6 @@ class Theft(Secured):
         certs(self._ours, "--revoke", "gateway")
         self.client = str(self._ours / "client")
         shutil.copy(self._ours / "revoked.pem", self.client)
-
-    def tell_node(self) -> None:
-        shutil.copy(self._ours / "revoked.pem", self.folder / "node")
-        self.process.send_signal(signal.SIGHUP)
-        # From then on it serves the gateway on no connection, new or old.
-        eventually(lambda: 'took up new TLS files certificate="node"' in self._w.log())
 
     def revoke(self, name: str, client: Path) -> None:
         shutil.copy(certs(self._ours, "--revoke", name) / "revoked.pem", client)
@@ -208,7 +208,7 @@ def it_leaves_a_gateway_that_the_nodes_refuse(w: World) -> None:
     theft = Theft(w)
     both, tls = [theft.gateway, theft.honest("new").address], f"{theft.folder}/client"
     token = w.client(*both, tls=tls, timeout_ms=60_000).run(Transaction.token)
-    theft.tell_node()
+    theft.tell_node(Path(theft.client, "revoked.pem"))
     only, reader, watcher = w.client(theft.gateway, tls=tls), w.client(*both, tls=tls), w.client(*both, tls=tls)
     assert is_forbidden(lambda: only.get("seat"))
     assert is_forbidden(lambda: reader.get("seat")) and reader.get("seat") is None
