@@ -7,7 +7,7 @@ use leasehold_sim::night::{self, Mishap, Night, Sickness};
 
 #[derive(Parser)]
 struct Args {
-    /// calm, slow, zone, both, hot, transfers, fleet, fleet-zone, wide, large, large-restart, large-both, swamped, or a seed of the shape `straggling`
+    /// calm, slow, zone, both, hot, transfers, fleet, fleet-zone, wide, large, large-restart, large-both, swamped, cut, cut-swamped, or a seed of the shape `straggling`
     #[arg(required = true)]
     scenes: Vec<String>,
     /// For the named scenes
@@ -61,6 +61,8 @@ fn main() -> Result<(), String> {
                     args.seed,
                 )
             }
+            ("cut", _) => (Night::cut_fleet(args.seed), args.seed),
+            ("cut-swamped", _) => (Night::cut_fleet(args.seed).with_swamped_node(8 + args.seed % 3), args.seed),
             _ => return Err(format!("there is no scene {scene}")),
         };
         let night =

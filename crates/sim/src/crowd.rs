@@ -124,11 +124,7 @@ impl Crowd {
 
     /// As [`Crowd::run`], while the first leader stands still.
     pub fn run_paused(&mut self, ms: u64, per_sec: u64, bytes: usize) -> Figures {
-        let pause = Fault::Pause { host: Host::Node(self.leader), suspend: false };
-        self.world.inflict(&pause);
-        let figures = self.run(ms, per_sec, bytes);
-        self.world.relieve(&pause);
-        figures
+        self.run_without(0, ms, per_sec, bytes)
     }
 
     /// Tells the first leader's node that it is about to be stopped.
@@ -162,9 +158,28 @@ impl Crowd {
 
     /// The host of the follower that [`Crowd::power_off_follower`] leaves takes most of its time, and starves its network too.
     pub fn swamp_other_follower(&mut self) {
+        self.swamp(1);
+    }
+
+    /// The same for the replica at this place in the map. The first leads at first.
+    pub fn swamp(&mut self, place: usize) {
         for sickness in [Sickness::FullHost(70), Sickness::Lagging] {
-            self.world.inflict(&Fault::Sick(self.world.map.replicas(0)[1], sickness));
+            self.world.inflict(&Fault::Sick(self.first[place], sickness));
         }
+    }
+
+    /// The place of the replica that leads.
+    pub fn leader(&self) -> Option<usize> {
+        self.first.iter().position(|&node| self.world.leader(0) == Some(node))
+    }
+
+    /// As [`Crowd::run`], while the replica at this place stands still.
+    pub fn run_without(&mut self, place: usize, ms: u64, per_sec: u64, bytes: usize) -> Figures {
+        let pause = Fault::Pause { host: Host::Node(self.first[place]), suspend: false };
+        self.world.inflict(&pause);
+        let figures = self.run(ms, per_sec, bytes);
+        self.world.relieve(&pause);
+        figures
     }
 
     pub fn power_off_follower(&mut self) {

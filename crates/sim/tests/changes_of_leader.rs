@@ -91,3 +91,66 @@ fn a_shard_that_is_short_of_packets_refuses_nobody_as_it_leaves_a_full_host() {
     assert!(during.slowest_ms < 1_500 && after.slowest_ms < 150 && after.relayed > 0, "{during:?} {after:?}");
     assert_eq!(crowd.violations(), []);
 }
+
+/// No node could take a replica's place. The seed also shifts the rhythm of a starved node.
+fn on_three_nodes(seed: u64) -> Crowd {
+    let mut crowd = Crowd::on_three_nodes(seed, 20, 1, AMPLE);
+    crowd.run(500 + 170 * seed, 50, 100);
+    crowd
+}
+
+#[test]
+fn the_healthier_survivor_succeeds_a_lost_leader() {
+    for (seed, starved) in (0..3).flat_map(|seed| [(seed, 1), (seed, 2)]) {
+        let mut crowd = on_three_nodes(seed);
+        crowd.swamp(starved);
+        crowd.run(2_000, 20, 100);
+        crowd.power_off_leader();
+        let after = crowd.run(3_000, 20, 100);
+        assert_eq!((crowd.leader(), after.elections, after.refused), (Some(3 - starved), 1, 0), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_leader_that_has_given_up_on_a_starved_last_follower_is_elected_again() {
+    for seed in 0..3 {
+        let mut crowd = on_three_nodes(seed);
+        crowd.power_off_follower();
+        crowd.run(1_000, 50, 100);
+        crowd.swamp(1);
+        for stall_ms in [2_400, 2_600, 3_500] {
+            crowd.run(2_000, 50, 100);
+            crowd.run_without(1, stall_ms, 0, 0);
+            let after = crowd.run(2_500, 50, 100);
+            assert_eq!((crowd.leader(), after.elections), (Some(0), 1), "seed {seed}, after {stall_ms} ms");
+        }
+        assert_eq!(crowd.violations(), []);
+    }
+}
+
+#[test]
+fn a_starved_leader_hands_over_to_its_last_follower_once() {
+    for seed in 0..2 {
+        let mut crowd = on_three_nodes(seed);
+        crowd.power_off_follower();
+        crowd.run(4_000, 50, 100);
+        crowd.swamp(0);
+        let (during, after) = (crowd.run(3_000, 200, 100), crowd.run(12_000, 50, 100));
+        assert_eq!((crowd.leader(), during.elections, after.elections), (Some(1), 1, 0), "seed {seed}");
+        assert_eq!(during.refused + during.failed + after.refused + after.failed, 0);
+        assert_eq!(crowd.violations(), []);
+    }
+}
+
+/// The leader hears neither follower, and resigns. If it blamed its own link, it would look starved for five minutes.
+#[test]
+fn a_follower_that_is_swamped_just_as_the_other_is_lost_does_not_keep_the_lead() {
+    for seed in 0..4 {
+        let mut crowd = on_three_nodes(seed);
+        crowd.power_off_follower();
+        crowd.swamp(1);
+        let (during, after) = (crowd.run(9_000, 50, 100), crowd.run(3_000, 50, 100));
+        assert!(during.elections <= 2, "seed {seed}: {during:?}");
+        assert_eq!((crowd.leader(), after.elections), (Some(0), 0), "seed {seed}");
+    }
+}

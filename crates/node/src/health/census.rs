@@ -47,8 +47,6 @@ pub struct Census {
     heirs: FxHashMap<GroupId, NodeId>,
     /// The places in `orphans` of what each node inherits.
     inherited: FxHashMap<NodeId, Vec<usize>>,
-    /// The orphans for which each node seems too slow.
-    passed_over: FxHashMap<NodeId, Vec<GroupId>>,
     /// Of the shards that this reactor leads.
     calls: FxHashMap<GroupId, u64>,
     busiest: Option<(GroupId, Load)>,
@@ -76,14 +74,12 @@ impl Census {
         leaders.retain(|&(id, _)| is_here(id));
         // Node by node, so that the groups of one node are spread too.
         leaders.sort_unstable();
-        (self.orphans, self.inherited, self.passed_over) = Default::default();
+        (self.orphans, self.inherited) = Default::default();
         for (leader, group) in leaders {
             let mut followers = map.replicas(group).to_vec();
             followers.retain(|&id| id != leader);
             let quickest = followers.iter().map(|&id| delay(id)).min().unwrap_or_default();
-            for slow in followers.extract_if(.., |&mut id| delay(id).is_far_above(quickest)) {
-                self.passed_over.entry(slow).or_default().push(group);
-            }
+            followers.retain(|&id| !delay(id).is_far_above(quickest));
             if followers.iter().any(|&id| !is_here(id)) {
                 followers.retain(|&id| !is_here(id));
             }
@@ -167,10 +163,9 @@ impl Census {
         self.inherited.get(&node).map_or(0, Vec::len)
     }
 
-    /// What it would get `besides` that group. If one leader names a slow node because the other follower is full, so may all.
+    /// What it would get `besides` that group.
     pub fn may_inherit(&self, node: NodeId, besides: GroupId) -> usize {
-        let passed_over = self.passed_over.get(&node).into_iter().flatten().filter(|&&it| it != besides);
-        self.inherits(node) - usize::from(self.heir(besides) == Some(node)) + passed_over.count()
+        self.inherits(node) - usize::from(self.heir(besides) == Some(node))
     }
 
     /// The calls a second of each shard that this reactor leads.
@@ -238,16 +233,6 @@ mod tests {
         let map = cluster(6, 12);
         let before = map.groups().filter(|&group| map.replicas(group)[0] == 1).count();
         assert_eq!(survivors(&map, 3, 1)[0], before);
-    }
-
-    #[test]
-    fn a_leader_that_would_name_a_slow_node_expects_the_others_to_do_so() {
-        let (map, mut census) = (cluster(6, 24), Census::default());
-        census.take(0, &map, 3, |_| None, |id| Delay::of(if id == 1 { 50 * MS } else { MS }));
-        let is_open_to_it = |&it: &GroupId| map.replicas(it)[0] % 3 == 0 && map.replicas(it).contains(&1);
-        let orphans = Vec::from_iter(map.groups().filter(is_open_to_it));
-        assert!(orphans.len() >= 3);
-        assert_eq!(census.may_inherit(1, orphans[0]), orphans.len() - 1);
     }
 
     #[test]

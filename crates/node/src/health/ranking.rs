@@ -79,6 +79,8 @@ pub struct Candidate {
     /// With what it remembers of its time as a leader, and without.
     pub delay: Delay,
     pub present: Delay,
+    /// The first without the round trip, which may be the leader's fault.
+    pub own_delay: Delay,
     pub penalty: Penalty,
     pub strain: Strain,
     /// As many as the average node has.
@@ -122,7 +124,7 @@ pub struct View {
     /// No majority answers its heartbeats. Small entries may still cross a link that loses large packets.
     pub is_unanswered: bool,
     pub is_moving: bool,
-    pub lacks_a_replica: bool,
+    pub last_follower: Option<NodeId>,
     /// This is a good moment for a transfer that can wait.
     pub is_at_leisure: bool,
     /// A transfer now could make one late.
@@ -130,6 +132,8 @@ pub struct View {
     /// The delay that its node has had for over a second, and how long calls have waited besides.
     pub delay: Delay,
     pub queue: u64,
+    /// The part of that delay which is for lost processor time.
+    pub starvation: Delay,
     pub load: Load,
     pub strain: Strain,
     /// The delay that it tells others.
@@ -143,6 +147,14 @@ pub struct View {
 }
 
 impl View {
+    /// Its last follower, if that should lead instead. A starved leader hears everything late, so to it even a healthy follower
+    /// looks slow and never ready.
+    pub fn relief(&self, mut candidates: impl Iterator<Item = Candidate>) -> Option<Candidate> {
+        let last = candidates.find(|it| self.last_follower == Some(it.id))?;
+        let own = View { delay: self.starvation, ..*self };
+        own.is_outranked(&Candidate { delay: last.own_delay, ..last }, Term::Delay).then_some(last)
+    }
+
     fn is_outranked(&self, by: &Candidate, term: Term) -> bool {
         let fullness = self.strain.fullness(self.leads, by.replicas);
         let has_more_room = fullness.exceeds(by.fullness());
@@ -155,11 +167,7 @@ impl View {
             _ if self.waits_for_handoffs => false,
             Term::Zone => by.rank < self.rank && !by.penalty.is_suspect(),
             Term::Room | Term::Share if by.rank > self.rank => false,
-            Term::Room => {
-                self.load == Load::Part
-                    && has_more_room
-                    && self.strain.is_pressed_beside(by.strain, self.lacks_a_replica)
-            }
+            Term::Room => self.load == Load::Part && has_more_room && self.strain.is_pressed_beside(by.strain),
             Term::Queue => {
                 // A follower may look quick only because it lacks this group's load, and only a change of leader can tell.
                 let least = match self.load {
@@ -205,11 +213,11 @@ pub fn successor(view: &View, candidates: impl Iterator<Item = Candidate> + Clon
     let first = best(ready(Readiness::Fit));
     // What a congested leader hears is late, so it goes only by what changes slowly.
     let challenger = candidates.clone().filter(|it| it.could_win).min_by_key(|it| (it.penalty.doubt(), it.rank));
-    let is_last_follower = ready(Readiness::Fit).count() == 1;
+    let is_only_choice = ready(Readiness::Fit).count() == 1;
     let ahead_in = |term| {
         let ahead = ready(Readiness::Proven).filter(move |it| view.is_at_leisure && view.is_outranked(it, term));
         // An outage may have been a link that filled at a stroke, and would again.
-        let is_trusted = move |it: &Candidate| !it.penalty.is_in_doubt() || it.strain.is_explained || is_last_follower;
+        let is_trusted = move |it: &Candidate| !it.penalty.is_in_doubt() || it.strain.is_explained || is_only_choice;
         let ahead = ahead.filter(move |it| term != Term::Delay || is_trusted(it));
         let home = ahead.clone().find(|it| term == Term::Share && it.is_preferred);
         (Reason::Outranked(term), home.or(best(ahead)))
@@ -224,6 +232,7 @@ pub fn successor(view: &View, candidates: impl Iterator<Item = Candidate> + Clon
         (Reason::Unanswered, first.filter(|it| view.is_unanswered && !it.penalty.is_in_doubt())),
         ahead_in(Term::Zone),
         ahead_in(Term::Delay),
+        (Reason::Outranked(Term::Delay), view.relief(candidates.clone()).filter(|_| view.is_at_leisure)),
         ahead_in(Term::Room),
         ahead_in(Term::Queue),
         ahead_in(Term::Share),
@@ -247,6 +256,7 @@ mod tests {
             could_win: true,
             delay: Delay::of(MS),
             present: Delay::of(MS),
+            own_delay: Delay::default(),
             penalty,
             strain: Strain::default(),
             replicas: 6,
@@ -306,12 +316,16 @@ mod tests {
     }
 
     #[test]
-    fn a_group_that_lacks_a_replica_moves_only_for_a_longer_wait() {
-        let moves = |(wait_ms, lacks_a_replica)| {
-            let view = View { lacks_a_replica, ..leader_like(strained(9, 5, 0, wait_ms)) };
-            chosen(view, [1, 2].map(|id| strained(id, 1, 0, 1))).is_some()
+    fn a_last_follower_that_seems_late_relieves_only_a_leader_that_loses_far_more_time() {
+        let relieves = |(own, its, last_follower)| {
+            let (leader, follower) = (strained(9, 1, own, 0), strained(1, 1, its, 0));
+            let view = View { starvation: leader.strain.starvation(), last_follower, ..leader_like(leader) };
+            let own_delay = follower.strain.starvation();
+            let late = Candidate { readiness: Readiness::Able, delay: Delay::MAX, own_delay, ..follower };
+            successor(&view, [late].into_iter()).is_some()
         };
-        assert_eq!([(8, false), (8, true), (20, true)].map(moves), [true, false, true]);
+        let cases = [(70, 10, Some(1)), (45, 10, Some(1)), (60, 40, Some(1)), (10, 70, Some(1)), (70, 10, None)];
+        assert_eq!(cases.map(relieves), [true, true, false, false, false]);
     }
 
     #[test]

@@ -4,6 +4,7 @@
 //! that it has left, and the wait of its calls shows whether that matters.
 
 use super::Delay;
+use super::vitals::stretch;
 use leasehold_machine::timing::MS;
 
 /// To lead a group is as much work as to have so many replicas.
@@ -33,6 +34,11 @@ impl Strain {
         Delay::of(STEEPNESS * self.wait.micros())
     }
 
+    /// The part of its delay that is for lost processor time.
+    pub fn starvation(self) -> Delay {
+        Delay::of(stretch(self.loss.into()))
+    }
+
     pub fn is_loaded(self) -> bool {
         self.wait >= Delay::of(MS)
     }
@@ -43,10 +49,8 @@ impl Strain {
     }
 
     /// Calls wait long enough to pay for a change of leader, and far longer than at the `other`.
-    ///
-    /// A change costs more in a group that `lacks_a_replica`, and gains less, since commits go on waiting for the same two nodes.
-    pub(super) fn is_pressed_beside(self, other: Strain, lacks_a_replica: bool) -> bool {
-        self.wait.micros() >= (if lacks_a_replica { 15 * MS } else { 6 * MS }).max(2 * other.wait.micros())
+    pub(super) fn is_pressed_beside(self, other: Strain) -> bool {
+        self.wait.micros() >= (6 * MS).max(2 * other.wait.micros())
     }
 
     /// For a group that is too little work to need room.

@@ -193,7 +193,7 @@ impl Steal {
 }
 
 /// What the loss of so many percent of its time adds to a [`BURST`].
-fn stretch(loss: u64) -> u64 {
+pub(super) fn stretch(loss: u64) -> u64 {
     let loss = loss.min(MOST_LOSS);
     BURST * loss / (100 - loss)
 }

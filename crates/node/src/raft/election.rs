@@ -5,6 +5,9 @@
 //! Followers wait an [`ELECTION_TIMEOUT`], and then stand in turn. A candidate first asks for pre-votes, which change no
 //! term. Whoever has just heard a leader ignores those, so a replica that is cut off deposes nobody.
 //!
+//! A leader that has given up on its [last follower](super::last_follower) stands again, and ignores that one's pre-votes too.
+//! They have been on their way for as long as it was silent, and would elect the starved replica of the two.
+//!
 //! No timer has to guess how long a sync takes. A replica also ignores pre-votes while its vote is on its way to the disk, and
 //! a candidate that asks for them again still counts the votes of its term. So no new term throws away a vote that is coming.
 
@@ -35,6 +38,10 @@ const INVITED_DOUBLINGS: u32 = 2;
 
 /// A replica gives way for this long to one that asks for pre-votes. One that still asks then does not hear the answers.
 const COURTESY: u64 = ELECTION_TIMEOUT;
+
+/// A leader that stands again ignores a rival's pre-votes for this long, which outlasts the stalls of a starved voter. But no
+/// longer, since the rival may be the only one that can win.
+const PRECEDENCE: u64 = 8 * ELECTION_TIMEOUT;
 
 /// A request for a vote.
 #[derive(Clone, Copy)]
@@ -92,8 +99,8 @@ pub(super) struct Election {
     invited: bool,
     /// The last pre-vote that it ignored out of loyalty, and when. The asker may just have been first to see the leader go.
     ignored: Option<(u64, Ballot)>,
-    /// Since when it has given way to each that asks for pre-votes, while it has had this term and leader.
-    gives_way_since: BTreeMap<NodeId, u64>,
+    /// Since when each rival has asked for pre-votes, while it has had this term and leader.
+    rivals_since: BTreeMap<NodeId, u64>,
     /// Its leader has gone, and it waits only for its turn.
     in_line: bool,
     /// Terms that it has stood in since it last had a leader.
@@ -170,7 +177,7 @@ impl Election {
         } else if pre && log < voter.log && std::mem::take(&mut self.in_line) {
             // The one before it in line cannot win.
             self.campaign_at = now;
-        } else if pre && log >= voter.log && term > voter.term && self.gives_way(now, from) {
+        } else if pre && log >= voter.log && term > voter.term && self.rivalry(now, from) < COURTESY {
             // Two who grant each other's pre-votes would split the real ones.
             self.campaign_at = self.campaign_at.max(now + STAGGER + voter.distance);
             return log > voter.log || from < voter.id;
@@ -178,8 +185,13 @@ impl Election {
         false
     }
 
-    fn gives_way(&mut self, now: u64, to: NodeId) -> bool {
-        now < *self.gives_way_since.entry(to).or_insert(now) + COURTESY
+    /// For a leader that stands again. The rival grants its pre-vote, so it wins as soon as that one would have.
+    pub fn precedes(&mut self, now: u64, ballot: Ballot, own: LogEnd) -> bool {
+        ballot.pre && ballot.log <= own && self.rivalry(now, ballot.from) < PRECEDENCE
+    }
+
+    fn rivalry(&mut self, now: u64, with: NodeId) -> u64 {
+        now - *self.rivals_since.entry(with).or_insert(now)
     }
 
     /// An election has not had its chance while this replica's vote is on its way to the disk, unless it is known to be lost.
@@ -230,7 +242,7 @@ impl Election {
     pub fn observe(&mut self, term: u64, leader: NodeId) -> Option<(u64, NodeId)> {
         let old = Some(std::mem::replace(&mut self.known, (term, leader))).filter(|&old| old != (term, leader))?;
         (self.invited, self.in_line, self.votes) = (false, false, None);
-        self.gives_way_since.clear();
+        self.rivals_since.clear();
         if leader != 0 {
             self.seen = (self.seen.0 + u64::from(self.seen.1 != term), term);
             (self.attempts, self.late_votes) = (0, 0);

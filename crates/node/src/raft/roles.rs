@@ -90,6 +90,9 @@ impl Consensus {
         if self.election.ignores(io.now, ballot, &self.voter(io)) || !self.recovery.allows(log) || !self.takes_part() {
             return;
         }
+        if self.succession.stands_again && self.is_fit(io) && self.election.precedes(io.now, ballot, self.log_end()) {
+            return;
+        }
         let kind = if pre { MessageType::MsgRequestPreVote } else { MessageType::MsgRequestVote };
         self.step(io, kind, Message { from, term, index: log.index, log_term: log.term, ..Default::default() });
         // It has more of a congested leader's log than the one that stands for that reason. Or both stand with as much, and
@@ -150,6 +153,18 @@ impl Consensus {
         }
     }
 
+    /// Resigns for want of its followers' answers. Beside a last follower that is no better, it stands again at once.
+    pub(super) fn give_up(&mut self, io: &mut Io, why: &'static str) {
+        if !self.succession.is_better_of_two {
+            return self.resign(io, why);
+        }
+        // It has taken that follower's lateness for its own link's.
+        self.complaints = Default::default();
+        self.resign(io, why);
+        self.succession.stands_again = true;
+        self.election.stand_after(io.now, 0);
+    }
+
     /// Asks the transferee to stand once it has the whole log. `drained`: no answer waits for a majority.
     pub fn continue_transfer(&mut self, io: &Io, drained: bool) {
         let (last, progress) = (self.log_end().index, self.raft.prs());
@@ -197,6 +212,7 @@ impl Consensus {
         if leader != 0 && self.election.seen() != seen {
             self.complaints.new_leader();
             self.leader_since = io.now;
+            (self.succession.is_better_of_two, self.succession.stands_again) = (false, false);
         }
         if self.is_leader() {
             // Raft would otherwise send every commit index in a message of its own.

@@ -33,6 +33,10 @@ const STEADY: u64 = 3_000 * MS;
 pub(super) struct Succession {
     /// Who stands first if the leader is lost: as this replica names it, or as its leader last did. Zero is nobody.
     pub heir: NodeId,
+    /// It has one follower left, which should not lead instead.
+    pub is_better_of_two: bool,
+    /// It has resigned in that state, and nobody has led since.
+    pub stands_again: bool,
     pub rest: Rest,
     /// When a leader that awaits its last follower may next refer its coordinators to the third replica.
     pub refers_at: u64,
@@ -51,11 +55,13 @@ impl Consensus {
         self.note_unfit_voters();
         self.transfer.watch_handoffs(io.now, self.leader_since);
         self.watch_load(io);
+        let view = self.view(io);
         self.succession.heir = heir(self.candidates(io)).unwrap_or(0);
-        let choice = successor(&self.view(io), self.candidates(io));
+        self.succession.is_better_of_two = view.last_follower.is_some() && view.relief(self.candidates(io)).is_none();
+        let choice = successor(&view, self.candidates(io));
         self.complain(io, choice.filter(|&(_, why)| why == Reason::Congested).map(|(to, _)| to));
         if self.transfer.tick(io.now, self.log_end().index, self.committed(), io.health.vitals.slack()) {
-            self.resign(io, "its transferee did not take over");
+            self.give_up(io, "its transferee did not take over");
         } else if let Some((to, why)) =
             choice.filter(|&(_, why)| why != Reason::Congested && !self.transfer.is_under_way())
         {
@@ -119,7 +125,7 @@ impl Consensus {
     pub(super) fn end_transfer(&mut self, io: &mut Io) -> Option<&'static str> {
         let transfer = self.transfer.end();
         let stood_still = self.election.silence(io.now) >= DOUBT || io.health.vitals.is_waking(io.now);
-        let was_away = stood_still || !self.has_majority(|it| io.now < it.heard_at + DOUBT);
+        let was_away = stood_still || !self.hears_majority(io) && !self.succession.is_better_of_two;
         // The calls that are served until then came before this.
         let measured_at = io.now + MEASURING.0 + io.health.vitals.queue();
         (self.succession.heir, io.health.census.measured_at) = (0, io.health.census.measured_at.max(measured_at));
@@ -147,15 +153,18 @@ impl Consensus {
         transfer.map(|(_, why)| why.in_words())
     }
 
-    /// For a leader that leaves office with a complaint. One that wakes from a stall has only a backlog to show for it.
+    /// For a leader that leaves office with a complaint. One that wakes from a stall has only a backlog to show for it. And
+    /// a cut, or a follower's stall, looks like congestion for a moment.
     pub(super) fn was_congested(&self, io: &mut Io) {
-        // A long link is given longer before it counts as down, so a cut looks like congestion for a moment.
-        let is_cut = |it: &Follower| io.now >= it.heard_at + DOUBT && io.transport.distances.of(it.id) > 0;
-        if io.health.vitals.has_stalled() || !self.has_majority(|it| !is_cut(it)) {
+        if io.health.vitals.has_stalled() || !self.hears_majority(io) {
             return io.health.penalize(io.now, Failure::Outage);
         }
         io.health.penalize(io.now, Failure::Congested);
         io.health.vitals.was_congested(io.now);
+    }
+
+    fn hears_majority(&self, io: &Io) -> bool {
+        self.has_majority(|it| io.now < it.heard_at + DOUBT)
     }
 
     fn view(&self, io: &Io) -> View {
@@ -167,7 +176,8 @@ impl Consensus {
             self.succession.rest.is_over(io.now) && (load != Load::Whole || has_settled && !self.succession.is_hot);
         let is_draining = vitals.is_draining() && io.admission.shed([]) == Shed::NONE;
         let minds_queue = is_free && is_worth_trying && !is_draining && census.has_measured(io.now, self.group);
-        let can_wait = vitals.may_soon_recover() && census.is_quiet(self.group) && self.last_follower(io.now).is_none();
+        let last_follower = self.last_follower(io.now);
+        let can_wait = vitals.may_soon_recover() && census.is_quiet(self.group) && last_follower.is_none();
         let is_judged = (has_settled || self.succession.was_starved) && !can_wait;
         View {
             is_leaving: io.leaving,
@@ -178,13 +188,19 @@ impl Consensus {
             is_unanswered: !io.health.vitals.is_waking(io.now)
                 && !self.has_majority(|it| io.now < it.acked_at + ELECTION_TIMEOUT + self.patience(io)),
             is_moving: self.is_due_to_change(io),
-            lacks_a_replica: self.last_follower(io.now).is_some(),
+            last_follower,
             // A new leader would have to send a snapshot from its beginning.
             is_at_leisure: io.now >= io.next_transfer_at
                 && self.transfer.is_settled(io.now)
                 && !self.execution.sending_snapshot,
             waits_for_handoffs: self.transfer.waits_for_handoffs(io.now),
             delay: if is_judged { vitals.sickness(is_free) } else { Delay::default() },
+            // Until it serves, its last follower may lack much of the log.
+            starvation: if is_judged && !self.execution.starting {
+                vitals.lasting_strain(false).starvation()
+            } else {
+                Delay::default()
+            },
             queue: if minds_queue { vitals.queue() } else { 0 },
             load,
             strain: self.heeded(vitals.lasting_strain(is_free && !is_draining)),
@@ -220,6 +236,7 @@ impl Consensus {
                 (true, false) => Readiness::Steady,
                 (true, true) => Readiness::Proven,
             };
+            let unshared = follower.sickness().micros().saturating_sub(io.transport.last_round_trip(id));
             let told = follower.last_ack.steal.map_or(0, |it| it.leads());
             Candidate {
                 id,
@@ -228,6 +245,7 @@ impl Consensus {
                 could_win: self.could_win(follower),
                 delay: follower.delay(io),
                 present: io.transport.delay_of(io.now, id),
+                own_delay: follower.last_ack.strain.0.starvation().max(Delay::of(unshared)),
                 strain: self.heeded(follower.last_ack.strain.0),
                 replicas: (listed.len() * io.map.shards.len()).div_ceil(io.map.nodes.len()),
                 is_reserved: self.group != META && io.map.is_reserved(id),

@@ -10,10 +10,10 @@ pub use crate::world::{BusyHost, Sickness};
 pub use figures::{Change, Figures};
 pub use seeds::draw;
 
-use crate::net::Host;
+use crate::net::{Cut, Host};
 use crate::time::{MS, Micros, Queue, SECOND};
 use crate::trouble::Trouble;
-use crate::world::{Fault, Happening, Setup, TxnIndex, World};
+use crate::world::{Fault, Happening, Setup, TxnIndex, Way, World};
 use leasehold_coordinator::{Answer, Error, Op, Options};
 use leasehold_node::Event;
 use leasehold_proto::{Expect, Key, NodeId, Order, Value};
@@ -52,6 +52,8 @@ pub enum Mishap {
     Sick(NodeId, Sickness),
     /// Its nodes stand still.
     SilentZone(u64),
+    /// Its nodes run on, and reach only each other.
+    CutZone(u64),
     PowerOff(NodeId),
     Killed(NodeId),
     /// It is told that it will be stopped, and is not. So it transfers its groups, and leads none from then on.
@@ -95,6 +97,13 @@ impl Night {
     /// One that stands for 360 shards on 180 nodes, with as many transactions for each pair of shards as at 300,000 a second.
     pub fn large_fleet() -> Night {
         Night { nodes: 9, shards: 18, coordinators: 20, rate: 72_000, scale: 90, crowd: 20, secs: 20, ..Night::calm() }
+    }
+
+    /// Eighteen nodes with two shards each, on hosts that take a tenth of their time. A zone is cut off from second 6 to 14.
+    pub fn cut_fleet(seed: u64) -> Night {
+        let mishaps = vec![(6_000..14_000, Mishap::CutZone(seed % 3))];
+        Night { nodes: 18, shards: 36, rate: 81_000, scale: 180, secs: 24, mishaps, ..Night::calm() }
+            .with_busy_hosts(seed, 10)
     }
 
     /// Every node is killed in second 4, and started 2 s later.
@@ -167,6 +176,18 @@ impl Night {
             Mishap::Retires(_) => Vec::new(),
             Mishap::PowerOff(node) => vec![Fault::Crash { node, power: true, damage: None }],
             Mishap::Killed(node) => vec![Fault::Crash { node, power: false, damage: None }],
+            Mishap::CutZone(zone) => {
+                let (inside, outside): (Vec<_>, Vec<_>) =
+                    (1..=self.nodes).partition(|it| (it - 1) % self.zones == zone);
+                let others = outside.into_iter().map(Host::Node).chain((0..self.coordinators).map(Host::App));
+                let cut = |node| Fault::Cut {
+                    host: Host::Node(node),
+                    others: others.clone().collect(),
+                    way: Way::Both,
+                    cut: Cut::Hold,
+                };
+                inside.into_iter().map(cut).collect()
+            }
             Mishap::SilentZone(zone) => (1..=self.nodes)
                 .filter(|node| (node - 1) % self.zones == zone)
                 .map(|node| Fault::Pause { host: Host::Node(node), suspend: false })
