@@ -36,6 +36,7 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 - [starved-hot-row](starved-hot-row.md): What a full wait queue refuses, so that a hot row survives a burst.
 - [lease-clock](lease-clock.md): Each shard has a lease clock that outlasts elections and restarts.
 - [noted-heartbeats](noted-heartbeats.md): Every replica buffers heartbeats until a leader has logged them.
+- [one-batch-of-notes](one-batch-of-notes.md): A replica hands its notes to one peer, a confirmed batch at a time, and its leader knows how far it has got.
 - [lease-signal](lease-signal.md): A gateway keeps locks for as long as it has told the application that they are good.
 - [asking-a-primary](asking-a-primary.md): When a shard asks a primary about a lock's holder.
 - [shards-cut-apart](shards-cut-apart.md): Clients relay verdicts between shards that cannot reach each other.

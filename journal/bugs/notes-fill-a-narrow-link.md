@@ -21,8 +21,9 @@ None is in. Only the last cures it, and the last three give up what keeps a live
 
 **Also tried.** [Pacing a row's newcomers](../starved-hot-row.md#tried-and-not-kept-pacing-a-rows-newcomers) passed 70 seeds of 70 at 250 kB/s, and 13 of 14 at 200 kB/s. It leaves the cause, and made a starved client worse.
 
-**Not built.** Holding heartbeats back while a link is late, so that a newer one replaces an older. The leader would have to know that some are held back before it expires a lease, which needs a new message.
-
 **Narrowed.** With [a gate for the row](../starved-hot-row.md#a-gate-for-the-row), fewer wait for it. All 30 seeds pass at 250 kB/s, and all 16 at 200. At 150 kB/s, 3 of 16 fail. The cause is as it was.
+
+**Narrowed again.** Replicas now [hold their notes back](../one-batch-of-notes.md) while a link is late. At 150 kB/s 1 seed of 8 still fails.
+There the coordinators' own heartbeats take half of each link, since one that says what was noted lists each transaction twice. Padding for doubted links takes another quarter. A shorter form for that proof is the next thing to try.
 
 **Tests.** `a_hot_row_on_narrower_links_goes_on_eight_seconds_after_a_change_of_leader` passes. `so_does_one_on_links_of_150_kb_a_second` is expected to fail.

@@ -65,12 +65,14 @@ impl Replica {
             return self.react(io);
         }
         self.exec.hear_clock(io.now, gossip.clock, age);
+        self.exec.hear_replica(io, &self.raft, (from, term), &body);
         self.exec.room.hear(io.now, from, usize::from(gossip.free_mib) << 20);
         self.raft.hear_gossip(io, gossip.members, gossip.risked);
         let rest = match body {
             _ if term >= MAX_NUMBER => None,
             _ if self.exec.lacks_room_for(io, &self.raft, term, &body) => None,
-            Body::LeaseHeartbeat(_) | Body::Ways { .. } | Body::Load { .. } => Some(body),
+            Body::LeaseHeartbeat(_) | Body::Notes(_) | Body::NotesKept(_) => Some(body),
+            Body::Ways { .. } | Body::Load { .. } => Some(body),
             Body::Mend(_) | Body::Abandon(_) | Body::FullDisk(_) => Some(body),
             _ => self.raft.receive(io, from, term, gossip.in_doubt, body),
         };
@@ -80,7 +82,9 @@ impl Replica {
         }
         self.react(io);
         match rest {
-            Some(Body::LeaseHeartbeat(forwarded)) => self.exec.hear_forwarded(io.now, *forwarded),
+            Some(body @ (Body::LeaseHeartbeat(_) | Body::Notes(_) | Body::NotesKept(_))) => {
+                self.exec.hear_forwarded(io, &mut self.raft, (from, term), body)
+            }
             Some(body @ (Body::Ways { .. } | Body::Load { .. })) => {
                 self.exec.flow_control.hear(io, &mut self.raft, from, body)
             }
@@ -202,7 +206,7 @@ impl Replica {
                     self.sender = snapshot::Sender::default();
                     self.exec.leave_office(io, &self.raft);
                 }
-                Action::NewLeader => self.exec.forward_again(io.now),
+                Action::NewLeader => self.exec.forward_again(io, &self.raft),
                 Action::DiscardStore(store) => {
                     let error = StoreError::Damaged("it may hold commits that the group has given up".into());
                     self.exec.fail(io, &mut self.raft, error);
@@ -228,7 +232,12 @@ impl Replica {
         let (in_doubt, congestion, risked) = (self.raft.is_in_doubt(io), self.raft.congestion(), self.raft.risked());
         let wants_log = self.mender.wants_log(io, &self.raft);
         let (clock, mut outbox) = (self.exec.reading(io.now), std::mem::take(&mut self.raft.outbox));
-        for Outgoing { to, term, body } in outbox.drain(..) {
+        for Outgoing { to, term, mut body } in outbox.drain(..) {
+            if let Body::HeartbeatAck(ack) = &mut body
+                && term == self.raft.term()
+            {
+                ack.notes.0 = self.exec.notes_sent(io, &self.raft);
+            }
             let free_mib = (io.tuning.lock_table.budget.free() >> 20).try_into().unwrap_or(u16::MAX);
             let incarnations = self.raft.incarnations_for(io, to);
             let gossip = Gossip {

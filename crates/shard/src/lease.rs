@@ -6,8 +6,9 @@
 //! in the sockets of a leader that was stalled. So a new or stalled leader allows a short grace, during which overdue
 //! transactions are neither expired nor served. A heartbeat counts only if some replica received it before the deadline.
 //!
-//! After an outage the grace is longer. A follower may have many heartbeats to pass on, and must first reconnect. It passes
-//! them to every replica, so what a leader has [collected](Context::collected) in earlier terms counts towards that.
+//! After an outage the grace is longer, since a follower with notes may first have to reconnect. It spares no lease whose
+//! notes have all been [collected](Context::collected). And at any time a lease waits for notes that are
+//! [known to be coming](Context::first_unread).
 //!
 //! No heartbeat saves a hold, so it gets no grace. A shard may have a million, and one that ends in every tick. So a sweep
 //! takes out the [fixed](Lease::is_fixed) ends of the next seconds, and those need no sweep of their own. If they are many,
@@ -60,12 +61,16 @@ const OTHER_ERA_MS: u64 = 1 << 31;
 pub struct Leases {
     pub early: EarlyRenewals,
     last_tick: LeaseTime,
+    /// A leader that waits for its last follower gets no ticks, but it runs, and reads its sockets.
+    ran_at: LeaseTime,
+    has_stood_still: bool,
     grace_until: LeaseTime,
     /// Until then the grace lasts for the leases that ran until `collected`.
     outage_grace_until: LeaseTime,
     collected: LeaseTime,
     /// See [`Context::first_unread`].
     first_unread: Option<LeaseTime>,
+    settled_at: LeaseTime,
     /// No lease ends before this, but for those in `fixed_ends`.
     next_sweep: LeaseTime,
     last_sweep: LeaseTime,
@@ -150,7 +155,17 @@ impl Leases {
         self.first_unread = first_unread;
     }
 
-    pub fn in_grace(&self, now: LeaseTime) -> bool {
+    /// Whether calls of overdue transactions should be tried again. A follower whose notes keep coming never lets the
+    /// horizon reach the present.
+    pub fn may_have_settled_some(&mut self, now: LeaseTime) -> bool {
+        let is_due = !self.in_grace(now) || now >= self.settled_at + GRACE_MS;
+        if is_due {
+            self.settled_at = now;
+        }
+        is_due
+    }
+
+    fn in_grace(&self, now: LeaseTime) -> bool {
         self.horizon(now) < now
     }
 
@@ -240,6 +255,7 @@ impl Leases {
     /// Renewals wait for their turn, which comes for all of a node's shards at once. So the answers to
     /// one coordinator share a packet. Returns whether they have begun an entry.
     pub fn log_in_turn(&mut self, cx: &Context, out: &mut Outbox) -> bool {
+        self.note_running(cx.now);
         let (turn, entries) = (cx.micros / (RENEWAL_ENTRY_MS * 1_000), out.entries());
         if self.turn.0 != turn {
             self.turn = (turn, cx.now);
@@ -264,15 +280,24 @@ impl Leases {
         }
     }
 
+    fn note_running(&mut self, now: LeaseTime) {
+        self.has_stood_still |= now > std::mem::replace(&mut self.ran_at, now) + STALL_MS;
+    }
+
     pub fn tick(&mut self, now: LeaseTime, collected: LeaseTime) {
+        self.note_running(now);
+        let has_stood_still = std::mem::take(&mut self.has_stood_still);
         if now > self.last_tick + STALL_MS {
             // A stall uses up little of a grace. It earns no other for old leases, or a leader that keeps stalling would expire nothing.
             let put_off = |until: LeaseTime| now + until.saturating_sub(self.last_tick + STALL_MS);
-            self.grace_until =
-                if self.grace_until <= self.last_tick { now + GRACE_MS } else { put_off(self.grace_until) };
+            if self.grace_until > self.last_tick {
+                self.grace_until = put_off(self.grace_until);
+            } else if has_stood_still {
+                self.grace_until = now + GRACE_MS;
+            }
             let earned = match now - self.last_tick {
-                ..REPLACED_MS => 0,
-                REPLACED_MS..OUTAGE_MS => GRACE_MS,
+                ..REPLACED_MS if has_stood_still => 0,
+                ..OUTAGE_MS => GRACE_MS,
                 _ => OUTAGE_GRACE_MS,
             };
             self.outage_grace_until = put_off(self.outage_grace_until).max(now + earned);

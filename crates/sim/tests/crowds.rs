@@ -124,7 +124,7 @@ fn a_hot_row_on_narrower_links_goes_on_eight_seconds_after_a_change_of_leader() 
     goes_on_eight_seconds_after_a_change_of_leader(250_000);
 }
 
-/// An open bug, which one seed in five shows: journal/bugs/notes-fill-a-narrow-link.md.
+/// An open bug, which one seed in eight shows: journal/bugs/notes-fill-a-narrow-link.md.
 #[test]
 #[should_panic(expected = "the row has collapsed")]
 fn so_does_one_on_links_of_150_kb_a_second() {

@@ -11,7 +11,6 @@ fn tell(commands: &str) -> String {
 
 /// journal/bugs/heartbeats-keep-a-cluster-down.md
 #[test]
-#[should_panic(expected = "the shard stays down")]
 fn a_shard_comes_back_from_a_restart_on_links_that_its_heartbeats_fit() {
     let [wide, narrow] = [2_000_000, 600_000].map(|bytes| {
         let mut crowd = Crowd::new(1, 20, AMPLE);

@@ -36,7 +36,7 @@ impl EarlyNotes {
         if recoveries != self.node.map()?.digest() || format::needed_by(&call.request) > self.node.format {
             return None;
         }
-        notes.add(micros, ReplyTo { caller: Caller { node: 0, connection }, id }, beat.clone(), None);
+        notes.add(micros, (ReplyTo { caller: Caller { node: 0, connection }, id }, beat.clone()), None, Some(0));
         let (reading, issued, response) = (clock.reading(micros), Issued::default(), Response::Noted);
         Some(Reply { id, group, term: reading.term, clock: reading.ms, issued, recoveries, ways: None, response })
     }

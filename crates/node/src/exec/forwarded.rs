@@ -3,20 +3,25 @@
 //! Invariant: a heartbeat that a replica has noted reaches the leader, with the time at which it arrived, once that
 //! replica is in touch with the majority.
 //!
-//! The replica forwards it to all the others, and each of those hands it to the leader that it knows. All of them keep it
-//! until the log has got well past it, and send it again to every new leader. A replica that hears no peer forwards
+//! Its [courier](super::courier) takes it to the leader, or else to one peer. Both keep it until the log has got well past
+//! it, and send it again to every new leader, which [waits for that](super::collected). A replica that hears no peer forwards
 //! nothing meanwhile: its coordinators can neither commit nor roll back, so a leader must be free to expire them.
 //!
-//! [Notes] are passed on a slice in each round, or a new leader that got many would stall and be replaced. And a follower
-//! lets its leader read one burst of them before it sends the next, since its answers to Raft's heartbeats wait behind them.
+//! A leader reads a slice of its [Notes] in each round, or a new one that got many would stall and be replaced.
+//!
+//! Until the cluster has format 9, a leader may be of a build that neither confirms notes nor waits for them. So each goes
+//! to all replicas at once, in bursts, and those hand it to their leader.
 
-use super::notes::Notes;
+use super::collected::Collected;
+use super::courier::{Courier, MOST_BATCHES};
+use super::notes::{Notes, Queue};
 use super::{Executor, State};
 use crate::io::Io;
 use crate::raft::Consensus;
-use crate::transport::message::{Body, LeaseHeartbeat, Work};
+use crate::transport::message::{Body, LeaseHeartbeat, NoteBatch, NotesSent, Work};
 use leasehold_machine::contract::ReplyTo;
-use leasehold_machine::timing::{FAILOVER, MS, OUTAGE, OUTAGE_GRACE, TICK};
+use leasehold_machine::timing::{FAILOVER, HEARTBEAT, MS, OUTAGE, OUTAGE_GRACE, TICK};
+use leasehold_proto::format::New;
 use leasehold_proto::*;
 use std::collections::VecDeque;
 
@@ -32,15 +37,25 @@ const SLICE_TXNS: usize = 8_192;
 
 /// A burst of notes is this large, or larger if there would be more bursts than the grace after an outage has time for.
 const BURST_BYTES: usize = 1 << 20;
-const MOST_BURSTS: usize = 12;
+
+fn has_couriers(io: &Io) -> bool {
+    io.map.has(9)
+}
 
 #[derive(Default)]
 pub(super) struct Forwarded {
     notes: Notes,
     /// When the last burst ended, until the leader has read it.
     burst_ended_at: Option<u64>,
-    /// See [`leasehold_machine::contract::Context::first_unread`]. As of the last slice.
-    pub first_unread: Option<LeaseTime>,
+    courier: Courier,
+    followers: Collected,
+    /// See [`leasehold_machine::contract::Context::collected`]. As of the machine's last tick.
+    pub all_in_through: LeaseTime,
+    /// See [`leasehold_machine::contract::Context::first_unread`]. Likewise.
+    pub first_awaited: Option<LeaseTime>,
+    ticked_at: u64,
+    /// When it last started, or had stood still for as long as an outage takes.
+    woke_at: u64,
     /// When it last heard of a new leader, or from its peers after a stall or a cut. Their notes follow.
     collects_since: u64,
     /// The first unread note had reached some replica by about then, however late it came here.
@@ -80,8 +95,8 @@ impl Forwarded {
         }
     }
 
-    /// See [`leasehold_machine::contract::Context::collected`].
-    pub fn collected(&self, micros: u64, now: LeaseTime) -> LeaseTime {
+    /// Since then it has been in touch for a whole grace.
+    fn collected(&self, micros: u64, now: LeaseTime) -> LeaseTime {
         self.in_touch.get(MOMENTS).map_or(0, |since| now.saturating_sub((micros - since).div_ceil(MS)))
     }
 
@@ -115,17 +130,27 @@ impl Forwarded {
         self.burst_ended_at.is_some_and(|at| io.now < at + LATE)
     }
 
-    fn find_first_unread(&mut self, micros: u64, now: LeaseTime) {
-        self.first_unread = self.notes.first_unsent(micros, now);
-        let since = now.saturating_sub((micros - self.collects_since) / MS);
-        self.is_catching_up = self.first_unread.is_some_and(|arrived| arrived <= since + OUTAGE_GRACE / MS);
+    /// For a leader that is about to judge leases.
+    pub fn find_horizon(&mut self, io: &Io, raft: &Consensus, now: LeaseTime) {
+        (self.all_in_through, self.first_awaited) = (self.collected(io.now, now), self.notes.first_unsent(io.now, now));
+        let since = now.saturating_sub((io.now - self.collects_since) / MS);
+        self.is_catching_up = self.first_awaited.is_some_and(|arrived| arrived <= since + OUTAGE_GRACE / MS);
+        let outage_ended_at = self.outage_ended_at.max(Some(self.woke_at));
+        let held = self.followers.first_held(raft, (io.now, now), self.collects_since, outage_ended_at);
+        self.first_awaited = self.first_awaited.into_iter().chain(held).min();
+        if has_couriers(io) && !self.followers.has_witness(raft, io.now) {
+            self.all_in_through = 0;
+        }
+        // While it stood still it could hear no replica, and no coordinator could tell it what the others had noted.
+        if let Some(&since) = self.in_touch.get(MOMENTS).filter(|&&since| since >= self.woke_at && has_couriers(io)) {
+            self.all_in_through = self.all_in_through.max(self.followers.all_through(&raft.others(io), since).min(now));
+        }
     }
 
     fn next_slice(&mut self, io: &Io, now: LeaseTime, is_serving: bool) -> Vec<(LeaseHeartbeat, bool)> {
         let most = if is_serving { SLICE_TXNS * size_of::<u64>() } else { BURST_BYTES };
-        let slice = self.notes.next_slice(io.now, now, io.tuning.lock_table.step_bytes.min(most));
-        self.find_first_unread(io.now, now);
-        if self.notes.sent_bytes >= BURST_BYTES.max(self.notes.bytes / MOST_BURSTS) {
+        let slice = self.notes.next_slice(io.now, now, io.tuning.lock_table.step_bytes.min(most), has_couriers(io));
+        if self.notes.sent_bytes >= BURST_BYTES.max(self.notes.bytes / MOST_BATCHES) {
             (self.notes.sent_bytes, self.burst_ended_at) = (0, Some(io.now));
         }
         slice
@@ -147,13 +172,13 @@ impl Executor {
     }
 
     fn note(&mut self, io: &mut Io, raft: &Consensus, from: ReplyTo, beat: Heartbeat) {
-        self.forwarded.notes.add(io.now, from, beat, None);
+        self.forwarded.notes.add(io.now, (from, beat), None, Some(self.clock.now(io.now)));
         io.reply(from, raft.group, self.term_and_clock(io, raft), Response::Noted);
     }
 
     /// One of the node's [early notes](super::EarlyNotes).
     pub(super) fn note_earlier(&mut self, noted_at: u64, from: ReplyTo, beat: Heartbeat) {
-        self.forwarded.notes.add(noted_at, from, beat, None);
+        self.forwarded.notes.add(noted_at, (from, beat), None, Some(0));
     }
 
     /// Those that came while the leader was starting. Beyond a slice they are noted, and read in later rounds.
@@ -176,8 +201,18 @@ impl Executor {
         }
     }
 
+    pub(super) fn tick_notes(&mut self, io: &Io, raft: &Consensus) {
+        self.expire_notes(io.now);
+        if io.now >= std::mem::replace(&mut self.forwarded.ticked_at, io.now) + OUTAGE {
+            self.forwarded.woke_at = io.now;
+        }
+        if raft.is_led(io) {
+            self.forwarded.collect(io.now, raft.voted_at());
+        }
+    }
+
     /// A replica without a store cannot tell how far the log has got, and goes by the time alone.
-    pub(super) fn expire_notes(&mut self, micros: u64) {
+    fn expire_notes(&mut self, micros: u64) {
         let behind = |state: &State| self.clock.now(micros).saturating_sub(state.machine.logged_clock());
         let behind = self.state.as_ref().map_or(0, behind).saturating_mul(MS);
         let shard = self.state.as_mut().ok().and_then(|state| state.machine.shard());
@@ -195,28 +230,85 @@ impl Executor {
         self.state().and_then(|state| state.machine.shard()).is_some_and(|shard| shard.is_near_handoff(now))
     }
 
-    /// From another replica.
-    pub fn hear_forwarded(&mut self, now: u64, LeaseHeartbeat { from, beat, arrived }: LeaseHeartbeat) {
-        self.forwarded.notes.add(now, from, beat, Some(arrived));
-    }
-
-    pub fn forward_again(&mut self, now: u64) {
-        self.forwarded.collects_since = now;
-        self.forwarded.notes.send_again();
-    }
-
-    /// Gives a slice of the heartbeats that it has not yet forwarded to the other replicas, or to its own machine.
-    pub fn forward_heartbeats(&mut self, io: &mut Io, raft: &mut Consensus) {
-        let now = self.clock.now(io.now);
-        let is_apart = !self.is_serving() && !self.forwarded.is_in_touch(io.now);
-        if !self.forwarded.notes.has_unsent(io.now) {
-            return self.forwarded.find_first_unread(io.now, now);
-        } else if now == 0 || self.is_starting() || is_apart {
+    /// Any message of another replica.
+    pub fn hear_replica(&mut self, io: &Io, raft: &Consensus, (from, term): (NodeId, u64), body: &Body) {
+        if !raft.is_leader() {
             return;
-        } else if self.forwarded.awaits_leader(io, raft.leader()) {
+        }
+        self.forwarded.followers.hear_peer(io.now, from);
+        if let Body::HeartbeatAck(ack) = body
+            && term == raft.term()
+        {
+            let through = ack.notes.0.through.min(self.clock.now(io.now));
+            self.forwarded.followers.hear_word(io.now, from, NotesSent { through, ..ack.notes.0 });
+        }
+    }
+
+    /// Its word to its leader.
+    pub fn notes_sent(&self, io: &Io, raft: &Consensus) -> NotesSent {
+        let (Forwarded { notes, courier, in_touch, woke_at, .. }, now) = (&self.forwarded, self.clock.now(io.now));
+        if !has_couriers(io) || now == 0 {
+            return NotesSent::default();
+        }
+        let first = if courier.is_following(raft) { notes.first_undelivered(io.now, now) } else { Some(0) };
+        let is_whole = in_touch.len() > MOMENTS && io.now >= woke_at + HEARTBEAT;
+        NotesSent { through: first.unwrap_or(now), has_more: first.is_some(), is_whole }
+    }
+
+    pub fn hear_forwarded(&mut self, io: &Io, raft: &mut Consensus, (from, term): (NodeId, u64), body: Body) {
+        let Forwarded { notes, courier, followers, .. } = &mut self.forwarded;
+        match body {
+            Body::LeaseHeartbeat(it) => notes.add(io.now, (it.from, it.beat), Some(it.arrived), Some(it.arrived)),
+            Body::NotesKept(New(sent_at)) => courier.hear(notes, from, sent_at),
+            Body::Notes(New(batch)) => {
+                let NoteBatch { sent_at, heartbeats, through, .. } = *batch;
+                let through = if term == raft.term() { through.min(self.clock.now(io.now)) } else { 0 };
+                let owed_since = match raft.leader() {
+                    Some(leader) if leader == io.id => Some(followers.hear_batch(io.now, from, through)),
+                    // It has no leader, or takes this replica for it.
+                    Some(leader) if leader != from => Some(LeaseTime::MAX),
+                    _ => None,
+                };
+                for LeaseHeartbeat { from, beat, arrived } in heartbeats {
+                    notes.add(io.now, (from, beat), Some(arrived), owed_since.map(|since| since.min(arrived)));
+                }
+                if has_couriers(io) {
+                    raft.send(from, Body::NotesKept(New(sent_at)));
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// It has heard of a new leader, or from the same one after a long time.
+    pub fn forward_again(&mut self, io: &Io, raft: &Consensus) {
+        self.forwarded.collects_since = io.now;
+        if self.forwarded.courier.follow(raft) || !has_couriers(io) {
+            self.forwarded.followers = Collected::new(io.now);
+            self.forwarded.notes.send_again();
+        }
+    }
+
+    /// Gives a slice of the heartbeats that it has not yet forwarded to its own machine, and a batch to another replica.
+    pub fn forward_heartbeats(&mut self, io: &mut Io, raft: &mut Consensus) {
+        let (now, is_serving) = (self.clock.now(io.now), self.is_serving());
+        if now == 0 || self.is_starting() || !is_serving && !self.forwarded.is_in_touch(io.now) {
+            return;
+        }
+        if (is_serving || !has_couriers(io)) && self.forwarded.notes.has_unsent(io.now) {
+            self.forward_slice(io, raft, now);
+        }
+        if has_couriers(io) && (is_serving || !raft.is_leader()) {
+            let queue = if is_serving { Queue::Uncopied } else { Queue::Unsent };
+            self.forwarded.courier.send(io, raft, &mut self.forwarded.notes, queue, now);
+        }
+    }
+
+    fn forward_slice(&mut self, io: &mut Io, raft: &mut Consensus, now: LeaseTime) {
+        if self.forwarded.awaits_leader(io, raft.leader()) {
             return io.wake_at(io.now + TICK, raft.group);
         }
-        let (others, leader) = (raft.others(io), raft.leader());
+        let (others, leader) = (if has_couriers(io) { Vec::new() } else { raft.others(io) }, raft.leader());
         for (heartbeat, elsewhere) in self.forwarded.next_slice(io, now, self.is_serving()) {
             for &to in others.iter().filter(|&&to| !elsewhere || leader == Some(to)) {
                 raft.send(to, Body::LeaseHeartbeat(Box::new(heartbeat.clone())));

@@ -8,6 +8,8 @@
 
 mod answers;
 mod clock;
+mod collected;
+mod courier;
 mod early_notes;
 mod flow_control;
 mod forwarded;
@@ -293,10 +295,7 @@ impl Executor {
     }
 
     pub fn tick(&mut self, io: &mut Io, raft: &mut Consensus) {
-        self.expire_notes(io.now);
-        if raft.is_led(io) {
-            self.forwarded.collect(io.now, raft.voted_at());
-        }
+        self.tick_notes(io, raft);
         self.leader.iter_mut().filter(|_| !raft.awaits_last_follower(io)).for_each(Leader::tick);
         if let Err(error) = self.offer_child(io, raft, None) {
             self.fail(io, raft, error);

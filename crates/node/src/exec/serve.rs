@@ -124,9 +124,9 @@ impl Executor {
     ) -> Option<T> {
         let (now, shed, next_index) = (self.clock.now(io.now), self.shed(io, raft), raft.log_end().index + 1);
         let (issued, term, risked) = (io.issued.timestamp(), raft.term(), raft.risked());
-        let (followers_free, collected) = (self.room.least(io.now), self.forwarded.collected(io.now, now));
+        let (followers_free, collected) = (self.room.least(io.now), self.forwarded.all_in_through);
         let (follows_outage, has_unread_notes) = (self.forwarded.follows_outage(), self.forwarded.has_unread_notes());
-        let (fullness, first_unread) = (self.disks.fullness, self.forwarded.first_unread);
+        let (fullness, first_unread) = (self.disks.fullness, self.forwarded.first_awaited);
         let State { machine, store, .. } = self.serving()?;
         let (micros, page_bytes) = (io.now, io.reservations.page_bytes());
         let cx = Context {
@@ -299,6 +299,7 @@ impl Executor {
             self.flow_control.refuses(io.now, shed, io.inbound.is_empty() && !io.admission.is_pressed());
         }
         if self.leader.as_mut().is_some_and(|leader| std::mem::take(&mut leader.tick_due)) {
+            self.forwarded.find_horizon(io, raft, self.clock.now(io.now));
             self.with_machine(io, raft, |machine, cx| machine.tick(cx));
         }
         self.flush(io, raft);

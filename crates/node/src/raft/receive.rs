@@ -104,6 +104,8 @@ impl Consensus {
                     needs_snapshot: self.execution.applied.is_none(),
                     members: self.members.durable_index(&io.wal),
                     strain: Since(io.health.strain(io.now)),
+                    // Added as it leaves.
+                    notes: Since::default(),
                 };
                 self.send(from, Body::HeartbeatAck(ack));
             }

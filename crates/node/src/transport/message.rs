@@ -81,8 +81,7 @@ impl PeerMessage {
             Part::ForLeader { group, work: Work::Message(from, _), .. } => *group != META && from.group != META,
             _ => false,
         };
-        let is_heartbeat = |part: &&Part| matches!(part, Part::Replica { body: Body::LeaseHeartbeat(_), .. });
-        (self.parts.iter().filter(is_between_shards).count(), self.parts.iter().filter(is_heartbeat).count())
+        (self.parts.iter().filter(is_between_shards).count(), self.parts.iter().map(|it| it.noted().len()).sum())
     }
 }
 
@@ -283,6 +282,7 @@ pub(crate) enum Body {
     /// Asks the holder never to show a receipt of that bond.
     CancelBond(BondId),
     BondCancelled(BondId),
+    /// Until format 9.
     LeaseHeartbeat(Box<LeaseHeartbeat>),
     /// From a leader that has many calls: what its successor should start from.
     Ways {
@@ -311,6 +311,9 @@ pub(crate) enum Body {
     Mend(Box<mend::Message>),
     /// Answers `CancelBond`.
     Booted(format::New<7, Box<crate::raft::LoggedBoot>>),
+    Notes(format::New<9, Box<NoteBatch>>),
+    /// Answers the batch that was sent then.
+    NotesKept(format::New<9, u64>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -364,6 +367,29 @@ pub(crate) struct HeartbeatAck {
     /// The index of the members that it goes by.
     pub members: u64,
     pub strain: format::Since<8, Strain>,
+    pub notes: format::Since<9, NotesSent>,
+}
+
+/// A follower's word on the coordinators' heartbeats that it has noted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct NotesSent {
+    /// Its leader has all that came before this.
+    pub through: LeaseTime,
+    /// Later ones wait, or are on their way.
+    pub has_more: bool,
+    /// It has had time to read its sockets after a stall, and to be told again what it had noted before a restart.
+    pub is_whole: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct NoteBatch {
+    /// On the sender's clock.
+    pub sent_at: u64,
+    pub heartbeats: Vec<LeaseHeartbeat>,
+    /// With these, its leader has all that came before this.
+    pub through: LeaseTime,
+    /// It takes more than a packet, or follows one that did.
+    pub is_large: bool,
 }
 
 /// A coordinator's heartbeat that a replica got at `arrived`, and forwards.
@@ -417,6 +443,15 @@ impl Part {
         }
     }
 
+    /// The coordinators' heartbeats that it forwards.
+    pub(super) fn noted(&self) -> &[LeaseHeartbeat] {
+        match self {
+            Part::Replica { body: Body::LeaseHeartbeat(noted), .. } => std::slice::from_ref(&**noted),
+            Part::Replica { body: Body::Notes(batch), .. } => &batch.0.heartbeats,
+            _ => &[],
+        }
+    }
+
     /// Whether its loss says that the link is down. Greetings and maps are repeated anyway, and nobody answers them.
     pub fn wants_echo(&self) -> bool {
         !matches!(
@@ -436,6 +471,7 @@ impl Part {
                 Body::Append { .. } | Body::Appended { .. } | Body::Rejected { .. } => Lane::Work,
                 Body::ReadIndex { .. } | Body::ReadIndexAck { .. } => Lane::Work,
                 Body::Chunk { .. } => Lane::Bulk,
+                Body::Notes(batch) if batch.0.is_large => Lane::Bulk,
                 Body::Mend(message) if matches!(**message, mend::Message::Piece(_)) => Lane::Bulk,
                 _ => Lane::Pulse,
             },

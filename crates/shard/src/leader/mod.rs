@@ -667,7 +667,7 @@ impl Leader {
         if cx.has_unread_notes {
             self.leases.renew_grace(cx.now);
         }
-        if !self.leases.in_grace(cx.now) {
+        if self.leases.may_have_settled_some(cx.now) {
             self.parked.wake(Event::GraceEnds);
         }
         self.tick_unsafe_recovery(cx);

@@ -78,8 +78,8 @@ fn a_follower_sends_a_new_leader_more_notes_only_once_it_has_read_the_last() {
         cluster.step();
         later += cluster.in_flight.iter().filter(|it| is_for_leader(it)).map(format::size).sum::<usize>();
     }
-    // There are nearly two bursts of them.
-    assert!(at_first > 200_000 && later > at_first / 2, "{at_first} bytes, and then {later}");
+    // There are twelve batches of them.
+    assert!(at_first > 20_000 && later > 8 * at_first, "{at_first} bytes, and then {later}");
 }
 
 #[test]
