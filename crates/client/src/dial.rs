@@ -324,12 +324,13 @@ async fn connect(
     let (reader, mut writer) = tokio::io::split(stream);
     writer.write_all(&hello.frame()).await?;
     writer.flush().await?;
-    let mut frames = Frames { reader, buffer: Vec::new(), backoff, credential, handover };
+    let mut frames = Frames { reader, buffer: Vec::new(), reactors: 1, backoff, credential, handover };
     let theirs = frames.hello().await?;
     theirs.check(&hello)?;
     if theirs.cluster == 0 && hello.cluster != 0 {
         return Err(io::Error::other("it is in no cluster yet"));
     }
+    frames.reactors = usize::from(theirs.reactor).max(1);
     Ok((frames, writer))
 }
 
@@ -344,6 +345,8 @@ async fn send(stream: &mut (impl AsyncWrite + Unpin), message: &impl serde::Seri
 pub(crate) struct Frames {
     reader: ReadHalf<Box<dyn Stream>>,
     buffer: Vec<u8>,
+    /// How many of its reactors the node wants calls spread over.
+    pub reactors: usize,
     /// Of what is sent to it.
     pub backoff: Backoff,
     /// The node's.

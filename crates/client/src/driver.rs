@@ -16,7 +16,7 @@ use crate::link::{Link, LinkId};
 use crate::runtime::Threads;
 use leasehold_coordinator::{Answer, Config, Coordinator, Handle, InLine, Micros, Output, Status, Step};
 use leasehold_net::BootInstant;
-use leasehold_proto::wire::{Lane, STALL};
+use leasehold_proto::wire::{Lane, STALL, reactor_of};
 use leasehold_proto::{ClusterMap, GroupId, META, NodeId, Notice, Request, Response};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -90,6 +90,8 @@ struct Inbox {
 pub(crate) struct State {
     pub coordinator: Coordinator,
     pub links: FxHashMap<LinkId, Link>,
+    /// Over how many links each node wants its work spread.
+    pub reactors: FxHashMap<NodeId, usize>,
     pub causes: Causes,
     /// Who waits for each running operation.
     pub callers: FxHashMap<Handle, Caller>,
@@ -160,6 +162,7 @@ impl Driver {
         let state = State {
             coordinator: Coordinator::new(config, map, clock.now()),
             links: FxHashMap::default(),
+            reactors: FxHashMap::default(),
             causes: Causes::default(),
             callers: FxHashMap::default(),
             stopped: FxHashMap::default(),
@@ -347,7 +350,9 @@ impl Driver {
                     if lane == Lane::Pulse {
                         self.dialer.pressure.keep_for(Duration::from_micros(state.coordinator.pressed_for()));
                     }
-                    wakeups.writers.extend(self.link(state, (node, lane)).push(&call));
+                    let reactors = state.reactors.get(&node).filter(|_| lane == Lane::Work);
+                    let reactor = reactors.map_or(0, |&reactors| reactor_of(call.group, reactors));
+                    wakeups.writers.extend(self.link(state, (node, lane, reactor)).push(&call));
                 }
                 Output::Done { handle, result } => {
                     let result = result.map_err(|error| state.causes.explain(error));
@@ -379,7 +384,7 @@ impl Driver {
         self.update(|state, _| {
             for node in state.coordinator.map().replicas(group).to_vec() {
                 if !state.closed && !state.links.keys().any(|id| id.0 == node) {
-                    self.link(state, (node, Lane::Work));
+                    self.link(state, (node, Lane::Work, 0));
                 }
             }
         });
@@ -580,6 +585,52 @@ mod tests {
             });
         })
         .await;
+    }
+
+    #[tokio::test]
+    async fn calls_go_straight_to_the_reactors_that_a_node_offers() {
+        let (listener, (seen, mut calls)) =
+            (TcpListener::bind("127.0.0.1:0").await.unwrap(), tokio::sync::mpsc::unbounded_channel());
+        let nodes = vec![(listener.local_addr().unwrap().to_string(), String::new())];
+        tokio::spawn(async move {
+            while let Ok((mut socket, _)) = listener.accept().await {
+                let (seen, mut input, mut hello) = (seen.clone(), Vec::new(), None);
+                _ = socket.write_all(&Hello { reactor: 2, ..Hello::new(1, Some(1), Lane::Work) }.frame()).await;
+                tokio::spawn(async move {
+                    while let Ok(1..) = socket.read_buf(&mut input).await {
+                        if hello.is_none() {
+                            hello = Hello::decode(&input).unwrap().map(|(hello, used)| (input.drain(..used), hello).1);
+                        }
+                        while let Some(Hello { lane: Lane::Work, reactor, .. }) = hello
+                            && let Some((Call { group, .. }, length)) = wire::decode(&input).unwrap()
+                        {
+                            input.drain(..length);
+                            _ = seen.send((group, reactor));
+                        }
+                    }
+                });
+            }
+        });
+        let (map, dialer) = (ClusterMap::new(1, nodes, 4, 1, 600_000).unwrap(), Dialer::new(&crate::Client::builder()));
+        let (dialer, own) = (dialer.unwrap().into(), Threads::start().await.unwrap());
+        let driver = Driver::new(Config::new(1), map.into(), dialer, Vec::new(), own, Default::default()).unwrap();
+        driver.start();
+        driver.connect_to_replicas(META);
+        while driver.update(|state, _| state.reactors.is_empty()) {
+            sleep(Duration::from_millis(1)).await;
+        }
+        for seat in 0..100 {
+            driver.post(move |state, now| {
+                let handle = state.coordinator.begin(Options::default()).unwrap();
+                let keys = vec![(format!("seat/{seat}").into(), Expect::Any)];
+                state.coordinator.submit(now, handle, Op::Lock { keys, wait: 0 });
+            });
+        }
+        let mut ways = std::collections::BTreeSet::new();
+        while ways.len() < 4 {
+            ways.extend(Some(calls.recv().await.unwrap()).filter(|&(group, _)| group != META));
+        }
+        assert_eq!(Vec::from_iter(ways), [(0, 0), (1, 1), (2, 0), (3, 1)]);
     }
 
     /// Its inbox is served only by those who call it.

@@ -35,7 +35,8 @@ const SHARING: Duration = Duration::from_secs(5);
 /// How often a client that has no connection dials although it has nothing to send.
 const RETURN: Duration = Duration::from_secs(1);
 
-pub(crate) type LinkId = (NodeId, Lane);
+/// With the number of the node's reactor. Heartbeats all go to the first.
+pub(crate) type LinkId = (NodeId, Lane, usize);
 
 pub(crate) struct Link {
     outbox: Arc<Mutex<Outbox>>,
@@ -112,7 +113,7 @@ impl Drop for Link {
 }
 
 /// Has the link send on one that the node has already accepted, if there is any. A client would otherwise lose a node that
-/// it is connected to, as soon as it needs another lane there.
+/// it is connected to, as soon as it needs another lane or reactor there.
 fn share_another(state: &mut State, id: LinkId) -> bool {
     let usable = |(other, link): &(&LinkId, &Link)| other.0 == id.0 && link.is_connected();
     let Some(shared) = state.links.iter().find(usable).map(|(_, link)| link.outbox.clone()) else { return false };
@@ -133,7 +134,7 @@ async fn serve(
     cluster: u64,
     outbox: Arc<Mutex<Outbox>>,
 ) -> io::Result<()> {
-    let hello = Hello { callee: Some((id.0, address.clone())), ..Hello::new(cluster, None, id.1) };
+    let hello = Hello { callee: Some((id.0, address.clone())), reactor: id.2 as u8, ..Hello::new(cluster, None, id.1) };
     let (dial, is_pressed) = (|| driver.dialer.dial(&address, hello.clone()), || driver.dialer.pressure.is_on(id.1));
     loop {
         let (frames, writer) = match dial().await {
@@ -142,8 +143,13 @@ async fn serve(
             dialled => dialled?,
         };
         outbox.lock().connected = true;
-        let credential = frames.credential.clone();
-        driver.post_urgent(move |state, now| note(state, now, |causes| causes.connected(id.0)));
+        let (reactors, credential) = (frames.reactors, frames.credential.clone());
+        driver.post_urgent(move |state, now| {
+            if (id.1, id.2) == (Lane::Work, 0) {
+                state.reactors.insert(id.0, reactors);
+            }
+            note(state, now, |causes| causes.connected(id.0));
+        });
         let handover = frames.handover.clone();
         let exchange = exchange(driver.clone(), id, outbox.clone(), (frames, writer));
         let ended = tokio::select! {
@@ -266,7 +272,7 @@ mod tests {
         dialer.pressure.keep_for(pressure);
         let driver = Driver::new(Config::new(1), map, dialer.into(), Vec::new(), own, Default::default()).unwrap();
         driver.start();
-        let mut link = Link::open(&driver, (1, Lane::Pulse), address, 1);
+        let mut link = Link::open(&driver, (1, Lane::Pulse, 0), address, 1);
         let calls = async {
             while !link.task.is_finished() {
                 link.push(&Call::new(1, 0, Request::Probe)).into_iter().for_each(Waker::wake);

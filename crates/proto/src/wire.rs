@@ -38,9 +38,9 @@ pub struct Hello {
     /// The number and advertised address of the node that was dialled, unless any will do.
     pub callee: Option<(NodeId, String)>,
     pub purpose: Purpose,
-    /// From a node that dials: the other's reactor that should have the connection, modulo their number. Any reactor takes
+    /// From the side that dials: the node's reactor that should have the connection, modulo their number. Any reactor takes
     /// any message, but one for a group of another costs a hop between threads.
-    /// From the node that was dialled: 1. A client of format 7 or before spreads its calls over so many connections.
+    /// From the node that was dialled: over how many connections a client should spread its calls, by [`reactor_of`].
     pub reactor: u8,
     /// From a node that was dialled, and now closes the connection.
     pub refusal: Option<Refusal>,

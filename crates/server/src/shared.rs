@@ -9,11 +9,15 @@ use crate::stopwatch::Histograms;
 use anyhow::{Result, bail};
 use leasehold_net::{Routes, Tls};
 use leasehold_node::NodeInfo;
+use leasehold_proto::wire::REACTORS_WITH_META_APART;
 use leasehold_store::Event;
 use mio::Poll;
 use std::io;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+
+/// Of clients, for work.
+const FEW_CONNECTIONS: usize = 64;
 
 pub struct Settings {
     pub reactors: usize,
@@ -138,9 +142,36 @@ impl Shared {
             self.outboxes[set].put(outgoing);
             match self.thread_of(set) {
                 Some(thread) => self.outboxes[thread].doorbell.ring(),
-                None => self.mailboxes[0].wake(),
+                None => self.mailboxes[self.host_of(set)].wake(),
             }
         }
+    }
+
+    /// So many reactors have clients' sockets while no I/O thread has. One that has no shard is enough for all the others.
+    pub fn hosts(&self) -> usize {
+        let reactors = self.settings.reactors;
+        if reactors < REACTORS_WITH_META_APART { reactors.min(self.outboxes.len()) } else { 1 }
+    }
+
+    pub fn host_of(&self, set: usize) -> usize {
+        set % self.hosts()
+    }
+
+    pub fn has_few_clients(&self) -> bool {
+        self.outboxes.iter().map(|set| set.working.load(SeqCst)).sum::<usize>() <= FEW_CONNECTIONS
+    }
+
+    /// A new client is to spread its calls over so many connections, so that each comes straight to its reactor. Many clients'
+    /// calls share few packets as it is, and go through I/O threads.
+    pub fn connections_for_a_client(&self) -> usize {
+        if self.has_few_clients() { self.hosts() } else { 1 }
+    }
+
+    /// For a client's connection that has asked for this reactor.
+    pub fn emptiest_set(&self, reactor: usize) -> usize {
+        let spread = self.connections_for_a_client();
+        let sets = (0..self.outboxes.len()).filter(|set| set % spread == reactor % spread);
+        sets.min_by_key(|&set| self.outboxes[set].working.load(SeqCst)).expect("each host has a set")
     }
 
     pub fn socket_moves(&self) -> u64 {
@@ -155,7 +186,7 @@ impl Shared {
         self.io_threads_in_use() > 0
     }
 
-    /// The I/O thread that serves the set, unless the first reactor does.
+    /// The I/O thread that serves the set, unless its host does.
     pub fn thread_of(&self, set: usize) -> Option<usize> {
         set.checked_rem(self.io_threads_in_use())
     }
@@ -164,6 +195,7 @@ impl Shared {
     pub fn use_io_threads(&self, count: usize) {
         self.socket_moves.fetch_add((self.io_threads_in_use.swap(count, SeqCst) != count).into(), SeqCst);
         self.wake_io_threads();
+        self.mailboxes[1..self.hosts()].iter().for_each(Mailbox::wake);
     }
 
     pub fn wake_io_threads(&self) {

@@ -4,7 +4,7 @@
 //! order depends on which thread serves it, and a connection's close comes after its last call.
 //!
 //! The first set also accepts every connection, and hands it on after its hello: a peer's to a reactor, and a client's to
-//! the set with the fewest.
+//! a set.
 
 use super::audit::Audit;
 use super::calls::Calls;
@@ -217,10 +217,9 @@ impl Clients {
                 shared.tell_all(|| Letter::PeerAppeared(peer));
                 continue;
             }
-            let sets = shared.outboxes.iter().enumerate();
-            let (set, outbox) = sets.min_by_key(|(_, it)| it.working.load(Relaxed)).expect("there is a set");
+            let set = shared.emptiest_set(reactor);
             connection.is_working = connection.class == Class::Client;
-            outbox.working.fetch_add(connection.is_working.into(), Relaxed);
+            shared.outboxes[set].working.fetch_add(connection.is_working.into(), Relaxed);
             shared.send(set, &mut vec![ToClients::Connection(connection)]);
         }
     }

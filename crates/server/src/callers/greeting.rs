@@ -31,8 +31,8 @@ impl Reader for Greeter<'_> {
         }
         let Some(theirs) = link.take_hello(settings.tls.as_ref()).transpose() else { return Ok(false) };
         let seat = theirs.and_then(|theirs| Ok((self.seat(id, &theirs, link.access().role)?, theirs)));
-        // One connection takes a client's calls for all reactors.
-        link.push_hello(&Hello { refusal: seat.as_ref().err().cloned(), reactor: 1, ..hello(self.node, Lane::Work) });
+        let (refusal, spread) = (seat.as_ref().err().cloned(), self.shared.connections_for_a_client() as u8);
+        link.push_hello(&Hello { refusal, reactor: spread, ..hello(self.node, Lane::Work) });
         let ((kind, class), theirs) = seat?;
         let reactor = usize::from(theirs.reactor) % settings.reactors;
         connection.offer = (reactor == usize::from(theirs.reactor)).then_some((theirs.lane, theirs.start));

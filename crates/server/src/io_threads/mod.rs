@@ -1,8 +1,9 @@
-//! Which thread serves clients' sockets: the first reactor, or as many I/O threads as they need, up to one for each set of them.
+//! Which thread serves each set of clients' sockets: the reactor that [hosts](Shared::host_of) it, or one of as many I/O threads
+//! as they need.
 //!
 //! Invariant: no reactor runs on for long while a set is not served.
 //!
-//! Each hop between threads costs a wake-up, so the first reactor keeps all sets until [`Load`] says that threads
+//! A hop between threads costs about as much as decoding the call, so the reactors keep their sets until [`Load`] says that threads
 //! pay. A set stays where it is in memory, behind a lock. Only its poll moves, from one thread's poll into another's.
 //!
 //! A node that led and could not hear heartbeats would end live leases. So a reactor serves an overdue set itself, and
@@ -20,7 +21,6 @@ use crate::shared::Shared;
 use anyhow::Result;
 use leasehold_machine::timing::SOCKETS_OVERDUE;
 use leasehold_proto::Notice;
-use leasehold_proto::wire::REACTORS_WITH_META_APART;
 use leasehold_store::EarlyLookups;
 use mio::unix::SourceFd;
 use mio::{Events, Interest, Poll, Registry, Token};
@@ -38,7 +38,6 @@ pub const SET_TOKENS: Range<usize> = 1..FIRST_TOKEN;
 const ROUND_MICROS: u64 = 10_000;
 /// While the I/O threads are in use, a busy thread begins a round this long after its last, and nobody has to wake it.
 const PACE_MICROS: u64 = 250;
-const FEW_CLIENTS: usize = 64;
 const STALL_STEP: Duration = Duration::from_millis(1);
 const PARKED: Duration = Duration::from_secs(60);
 
@@ -69,6 +68,10 @@ impl SocketSet {
     fn watch(&self, registry: &Registry, is_on: bool) -> io::Result<()> {
         let (source, token) = (&mut SourceFd(&self.descriptor), Token(SET_TOKENS.start + self.number));
         if is_on { registry.register(source, token, Interest::READABLE) } else { registry.deregister(source) }
+    }
+
+    fn bit(&self) -> u64 {
+        1 << self.number
     }
 
     fn lock(&self) -> MutexGuard<'_, Clients> {
@@ -125,10 +128,9 @@ pub fn run(number: usize, sets: &[SocketSet], shared: &Shared, mut poll: Poll) -
     }
 }
 
-/// A first reactor that has no shard is an I/O thread already. Few clients' calls share packets, so it is enough for them.
+/// Few clients' calls share packets, so their sockets cost little. Only a node's sole reactor is glad to be rid even of those.
 fn threads_can_gain(shared: &Shared) -> bool {
-    let clients = || shared.outboxes.iter().map(|set| set.working.load(Relaxed)).sum::<usize>();
-    shared.settings.reactors < REACTORS_WITH_META_APART || clients() > FEW_CLIENTS
+    shared.settings.reactors == 1 || !shared.has_few_clients()
 }
 
 /// How long to sleep after a round that `began` then.
@@ -153,9 +155,9 @@ pub struct Sockets {
     registry: Registry,
     /// On the first reactor of a node that has I/O threads.
     load: Option<Load>,
-    /// It is the first reactor, and serves them.
-    is_host: bool,
-    /// One bit for each set whose poll has news.
+    reactor: usize,
+    /// One bit for each set that it serves, and one for each whose poll has news.
+    hosted: u64,
     news: u64,
     has_work: bool,
     next_look: u64,
@@ -167,9 +169,19 @@ impl Sockets {
     pub fn new(shared: Arc<Shared>, sets: Arc<[SocketSet]>, reactor: usize, registry: Registry) -> io::Result<Sockets> {
         let load = (reactor == 0 && shared.settings.io_threads > 0).then(|| Load::new(shared.settings.io_threads));
         let outgoing = sets.iter().map(|_| Vec::new()).collect();
-        let mut sockets =
-            Sockets { shared, sets, registry, load, is_host: false, news: 0, has_work: false, next_look: 0, outgoing };
-        sockets.set_host(reactor == 0)?;
+        let mut sockets = Sockets {
+            shared,
+            sets,
+            registry,
+            load,
+            reactor,
+            hosted: 0,
+            news: 0,
+            has_work: false,
+            next_look: 0,
+            outgoing,
+        };
+        sockets.follow_moves()?;
         Ok(sockets)
     }
 
@@ -183,14 +195,17 @@ impl Sockets {
 
     /// At the start of a round, before the reactor looks in its mailbox.
     pub fn read(&mut self, now: u64) -> Result<()> {
-        if self.is_host {
-            let news = std::mem::take(&mut self.news);
-            for set in self.sets.iter() {
-                set.lock().read(news & 1 << set.number != 0)?;
-            }
-        } else if now >= self.next_look {
+        self.follow_moves()?;
+        let (news, looks) = (std::mem::take(&mut self.news), now >= self.next_look);
+        if looks {
             self.next_look = now + ROUND_MICROS;
-            self.sets.iter().try_for_each(|set| set.keep_up(&self.shared))?;
+        }
+        for set in self.sets.iter() {
+            if self.hosted & set.bit() != 0 {
+                set.lock().read(news & set.bit() != 0)?;
+            } else if looks {
+                set.keep_up(&self.shared)?;
+            }
         }
         Ok(())
     }
@@ -207,7 +222,7 @@ impl Sockets {
     pub fn write(&mut self, now: u64) -> io::Result<()> {
         self.has_work = false;
         for (set, outgoing) in self.sets.iter().zip(&mut self.outgoing) {
-            if !self.is_host {
+            if self.hosted & set.bit() == 0 {
                 self.shared.send(set.number, outgoing);
                 continue;
             }
@@ -236,14 +251,18 @@ impl Sockets {
 
     fn move_sets(&mut self, threads: usize) -> io::Result<()> {
         self.shared.use_io_threads(threads);
-        self.set_host(threads == 0)
+        self.follow_moves()
     }
 
-    fn set_host(&mut self, is_host: bool) -> io::Result<()> {
-        if std::mem::replace(&mut self.is_host, is_host) != is_host {
-            // Whoever had them may have left work, and whoever wrote to an outbox may have woken the wrong thread.
-            (self.news, self.has_work) = (u64::MAX, is_host);
-            self.sets.iter().try_for_each(|set| set.watch(&self.registry, is_host))?;
+    /// Takes the sets that are now its own, and lets the others go.
+    fn follow_moves(&mut self) -> io::Result<()> {
+        for set in self.sets.iter() {
+            let is_host = !self.shared.uses_io_threads() && self.shared.host_of(set.number) == self.reactor;
+            if is_host != (self.hosted & set.bit() != 0) {
+                // Whoever had it may have left work, and whoever wrote to its outbox may have woken the wrong thread.
+                (self.hosted, self.news, self.has_work) = (self.hosted ^ set.bit(), self.news | set.bit(), true);
+                set.watch(&self.registry, is_host)?;
+            }
         }
         Ok(())
     }

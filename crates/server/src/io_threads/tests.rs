@@ -1,4 +1,4 @@
-//! Real sockets and I/O threads. The test's own thread is the only reactor, and has no node.
+//! Real sockets and I/O threads. The test's own thread is each reactor in turn, and has no node.
 
 use super::*;
 use crate::callers::Calls;
@@ -21,6 +21,8 @@ struct Rig {
     shared: Arc<Shared>,
     sockets: Sockets,
     poll: Poll,
+    /// The reactor that is not running.
+    other: Option<(Sockets, Poll)>,
     address: SocketAddr,
     threads: Vec<JoinHandle<()>>,
     began: Instant,
@@ -29,7 +31,11 @@ struct Rig {
 
 impl Rig {
     fn new() -> Rig {
-        let (shared, mut polls) = Shared::new(Settings { io_threads: 2, ..Settings::for_tests() }).unwrap();
+        Rig::with_reactors(1)
+    }
+
+    fn with_reactors(reactors: usize) -> Rig {
+        let (shared, polls) = Shared::new(Settings { reactors, io_threads: 2, ..Settings::for_tests() }).unwrap();
         let mut node = shared.node();
         (node.format, node.start) = (leasehold_proto::format::NEWEST, 1);
         shared.set_node(node);
@@ -50,16 +56,26 @@ impl Rig {
             let (shared, sets) = (shared.clone(), sets.clone());
             std::thread::spawn(move || run(number, &sets, &shared, poll).unwrap())
         };
-        let (threads, poll) = (polls.io_threads.into_iter().enumerate().map(spawn).collect(), polls.reactors.remove(0));
-        let sockets = Sockets::new(shared.clone(), sets, 0, poll.registry().try_clone().unwrap()).unwrap();
-        Rig { shared, sockets, poll, address, threads, began: Instant::now(), _disk: (disk, dir) }
+        let threads = polls.io_threads.into_iter().enumerate().map(spawn).collect();
+        let mut reactors = polls.reactors.into_iter().enumerate().map(|(number, poll)| {
+            (Sockets::new(shared.clone(), sets.clone(), number, poll.registry().try_clone().unwrap()).unwrap(), poll)
+        });
+        let ((sockets, poll), other) = (reactors.next().unwrap(), reactors.next());
+        Rig { shared, sockets, poll, other, address, threads, began: Instant::now(), _disk: (disk, dir) }
+    }
+
+    fn run_other_reactor(&mut self) {
+        let (sockets, poll) = self.other.as_mut().unwrap();
+        std::mem::swap(&mut self.sockets, sockets);
+        std::mem::swap(&mut self.poll, poll);
     }
 
     /// Sends the last round's notices, and returns the next one's letters.
     fn round(&mut self) -> Vec<Letter> {
         assert!(self.began.elapsed() < PATIENCE, "it has waited in vain");
         self.sockets.write(Clock.now()).unwrap();
-        let (mailbox, mut events, mut letters) = (&self.shared.mailboxes[0], Events::with_capacity(8), Vec::new());
+        let mailbox = &self.shared.mailboxes[self.sockets.reactor];
+        let (mut events, mut letters) = (Events::with_capacity(8), Vec::new());
         let timeout = Duration::from_millis(if self.sockets.has_work() { 0 } else { 10 });
         mailbox.doorbell.wait(&mut self.poll, &mut events, timeout).unwrap();
         events.iter().filter(|it| SET_TOKENS.contains(&it.token().0)).for_each(|it| self.sockets.note(it.token()));
@@ -248,11 +264,45 @@ fn only_a_connection_that_has_backed_up_is_not_read_and_only_for_so_long() {
 }
 
 #[test]
-fn a_large_node_needs_no_threads_for_few_clients() {
+fn a_node_with_several_reactors_needs_no_threads_for_few_clients() {
     let can_gain = |(reactors, clients)| {
         let (shared, _) = Shared::new(Settings { reactors, ..Settings::for_tests() }).unwrap();
         shared.outboxes[0].working.store(clients, SeqCst);
         threads_can_gain(&shared)
     };
-    assert_eq!([(2, 20), (5, 20), (5, 400)].map(can_gain), [true, false, true]);
+    assert_eq!([(1, 20), (2, 20), (2, 400), (5, 20), (5, 400)].map(can_gain), [true, false, true, false, true]);
+}
+
+#[test]
+fn a_small_nodes_second_reactor_reads_its_own_calls_unless_a_thread_does() {
+    let mut rig = Rig::with_reactors(2);
+    let mut stream = TcpStream::connect(rig.address).unwrap();
+    stream.write_all(&Hello { reactor: 1, ..Hello::new(0, None, Lane::Work) }.frame()).unwrap();
+    while rig.shared.outboxes[1].working.load(SeqCst) == 0 {
+        rig.round();
+    }
+    for (id, threads, hosted) in [(1, 0, [1, 2]), (2, 1, [0, 0]), (3, 0, [1, 2])] {
+        rig.sockets.move_sets(threads).unwrap();
+        let firsts = rig.sockets.hosted;
+        rig.run_other_reactor();
+        let mut call = Vec::new();
+        wire::encode(&Call::new(id, 1, Request::Probe), &mut call);
+        stream.write_all(&call).unwrap();
+        while call_ids(rig.round()) != [id] {}
+        assert_eq!([firsts, rig.sockets.hosted], hosted);
+        rig.run_other_reactor();
+    }
+    let mut input = [0; 1024];
+    let count = stream.read(&mut input).unwrap();
+    assert_eq!(Hello::decode(&input[..count]).unwrap().unwrap().0.reactor, 2);
+}
+
+#[test]
+fn only_a_small_nodes_few_clients_connect_to_each_reactor() {
+    let offer = |(reactors, clients)| {
+        let (shared, _) = Shared::new(Settings { reactors, io_threads: 2, ..Settings::for_tests() }).unwrap();
+        shared.outboxes[0].working.store(clients, SeqCst);
+        (shared.connections_for_a_client(), shared.emptiest_set(0))
+    };
+    assert_eq!([(1, 20), (2, 20), (2, 400), (5, 20)].map(offer), [(1, 1), (2, 0), (1, 1), (1, 1)]);
 }
