@@ -48,15 +48,15 @@ Go names a goroutine only in a traceback, so it takes one at the rollback and on
 Python first took the task that had *made* the coroutine, which [was wrong](bugs/unfired-watchdog-skips-commit.md). The task that runs it is not enough either, since `wait_for`, `shield` and `gather` make one of their own.
 So it counts for its maker only if it is a task's whole coroutine, and begins in the loop's next round. A signal handler shares the thread, and is found on the stack.
 
-TypeScript looks for the block in an asynchronous stack trace, which stops at a promise with no handler or with two.
+TypeScript has only stack traces to go by.
 
-| Where to take the trace | Why not, or why |
+| Rule | Why not, or why |
 |---|---|
-| Once, as the rollback ends | It refused a rollback that was awaited later, or had a `catch` too |
-| As the rollback is called | Simplest. But a watchdog in a `Promise.race` would count as the work, so a payment that won during its rollback would be reported as a sale |
-| **As it ends, once for each handler** | Chosen. It takes a subclass of `Promise`, since `await` calls no `then` of a plain one |
-
-That catches only a payment that wins during the rollback. One that wins after it [is still reported as a sale](bugs/raced-watchdog-passes-for-the-work.md).
+| The trace reaches the block as the rollback ends | It refused a rollback that was awaited later, or had a `catch` too |
+| It does so as the rollback is called | A watchdog in a `Promise.race` counts as the work |
+| It does so as the rollback ends, for any of its handlers | This took a subclass of `Promise`. A payment that won the race after the rollback [was still reported as a sale](bugs/raced-watchdog-passes-for-the-work.md) |
+| A separate call for watchdogs | Every watchdog that has been written would stay wrong, in silence |
+| **The caller is the function that the block was given** | Chosen. It refuses a helper too, which is the safe side. `Error.captureStackTrace` cuts a trace at a given function, so it compares functions and not names |
 
 ## Clients of 0.5.0 at a new gateway
 

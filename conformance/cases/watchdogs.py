@@ -67,3 +67,20 @@ def a_watchdog_that_the_work_has_armed_counts_only_if_it_fires(w: World, how: st
         txn.call("plan", how=how if fires else f"cancelled_{how}")
     with w.db.transaction() as txn:
         assert txn.lock([w.key], wait_ms=0) == [None if fires else "ann"]
+
+
+@case(how=["slow_task", "failing_task"])
+def a_watchdog_in_a_race_does_not_pass_for_the_work(w: World, how: str) -> None:
+    w.needs("races")
+    attempts = list[Transaction]()
+
+    def sell(txn: Transaction) -> None:
+        attempts.append(txn)
+        txn.lock([w.key])
+        txn.put(w.key, "ann")
+        if len(attempts) == 1:
+            txn.call("plan", how=how)
+
+    with fails("rolled_back" if how == "slow_task" else "unavailable", transient=False):
+        w.db.run(sell)
+    assert (len(attempts), w.db.get(w.key)) == (1, None)

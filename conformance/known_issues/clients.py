@@ -2,7 +2,7 @@
 
 import time
 
-from harness.remote import Transaction, tries
+from harness.remote import tries
 from harness.world import LONG_MS, World, later
 from known_issues import open_bug, should
 
@@ -41,15 +41,3 @@ def a_resumers_late_answer_vouches_for_no_hold_that_max_hold_has_ended(w: World)
     w.db.run(lambda other: other.lock([w.key]))
     way.heal()
     should(not tries(answer.result, "expired"), "it gives the handle of a hold that has ended")
-
-
-@open_bug("typescript")
-def a_watchdog_in_a_race_does_not_pass_for_the_work(w: World) -> None:
-    def sell(txn: Transaction) -> None:
-        txn.lock([w.key])
-        txn.put(w.key, "ann")
-        txn.call("plan", how="slow_task")
-
-    is_sold = tries(lambda: [w.db.run(sell)], "rolled_back")
-    assert w.db.get(w.key) is None
-    should(not is_sold, "it reports a sale that was rolled back")

@@ -6,7 +6,7 @@
 
 **Fix.** Only [the work's own](../lease-signal.md#whose-rollback-it-was) lets the block end well. Otherwise it fails as `rolled_back`, which is not retried, or as `unavailable` for a hold that may still be there. In Rust only the owner can roll back.
 
-**Cost.** Work that leaves its rollback to another thread or task must repeat it, or take the error. In TypeScript a rollback takes one more round of the event loop.
+**Cost.** Work that leaves its rollback to another thread or task must repeat it, or take the error.
 
 **Why the tests missed it.** Every driver rolled back from another thread than the work's, and expected success.
 

@@ -7,7 +7,7 @@ If the watchdog fired, or was a signal handler, `run` reported work that had bee
 
 **Fix.** It is noted when it begins, for [whoever runs it](../lease-signal.md#whose-rollback-it-was). A block that was given up also gives the transaction back as it ends, so it cannot stay open.
 
-TypeScript erred the other way, and failed a block whose own rollback was awaited later or had a second handler. It now looks at each handler.
+TypeScript erred the other way, and failed a block whose own rollback was awaited later or had a second handler. It now looks only at [who makes the call](raced-watchdog-passes-for-the-work.md).
 
 **Cost.** On Python's main thread a rollback walks the stack, and so does the end of its block. Before Python 3.13, the functions on that stack with two arguments or more then keep their variables' values until they return. A commit pays nothing.
 

@@ -115,7 +115,7 @@ export class Client {
   async transaction<T>(work: Work<T>, options: TransactionOptions = {}): Promise<T> {
     checkWork(work, options, TRANSACTION_OPTIONS);
     const txn = new Transaction(new Link(this.#gateways, this.#optionsOf(options)));
-    return txn.perform(() => work(txn), options.signal);
+    return txn.perform(work, options.signal);
   }
 
   /** Runs `work` and commits, again after transient errors, but never if it has committed or may have. */
@@ -128,11 +128,10 @@ export class Client {
       const link = new Link(this.#gateways, shared);
       const txn = new Transaction(link);
       try {
-        return await txn.perform(async () => {
+        return await txn.perform(work, signal, async () => {
           if (rerun.token || rerun.state.length > 0) await txn.call({ rerun });
           rerun.token = "";
-          return work(txn);
-        }, signal);
+        });
       } catch (error) {
         if (!(error instanceof LeaseholdError)) throw error;
         error.transient &&= txn.mayRunAgain;
@@ -156,10 +155,7 @@ export class Client {
     const resume = text("a handle", handle);
     const link = new Link(this.#gateways, this.#optionsOf(options));
     const txn = new Transaction(link);
-    return txn.perform(async () => {
-      await txn.call({ resume });
-      return work(txn);
-    }, options.signal);
+    return txn.perform(work, options.signal, () => txn.call({ resume }));
   }
 
   /** Keeps a detached transaction for at least `ttlMs` from now, under the same handle. Gives the time that it has left. */

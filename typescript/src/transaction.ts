@@ -10,7 +10,7 @@
  * No commit or detach that changes anything is sent without a token, with which any gateway can `Finish` it.
  */
 
-import { Block, Checked } from "./awaiting.js";
+import { Block } from "./block.js";
 import {
   AlreadyCommitted,
   CommitUnknown,
@@ -250,23 +250,17 @@ export class Transaction {
   /**
    * Frees the locks. It does not undo a commit.
    * It also ends a hold that it has resumed. Only that can fail, and then the hold has committed or still may.
-   * Unless the work awaits this or `giveBack`, its block fails.
+   * The block then fails, unless the function that it was given calls this or `giveBack` itself.
    */
   rollback(): Promise<void> {
-    return this.#giveUp(this.#rollBack());
+    this.#givenUp.push({ byWork: this.#block.hasCalled(ROLLBACK) });
+    return this.#rollBack();
   }
 
   /** Leaves a resumed hold as it was detached, and rolls any other transaction back. It never fails. */
   giveBack(): Promise<void> {
-    return this.#giveUp(this.#giveBack());
-  }
-
-  #giveUp(end: Promise<void>): Promise<void> {
-    const call = { byWork: false };
-    this.#givenUp.push(call);
-    return new Checked(end, async () => {
-      if (await this.#block.awaitsCaller()) call.byWork = true;
-    });
+    this.#givenUp.push({ byWork: this.#block.hasCalled(GIVE_BACK) });
+    return this.#giveBack();
   }
 
   async #rollBack(): Promise<void> {
@@ -278,8 +272,12 @@ export class Transaction {
     this.#link.resumed = undefined;
   }
 
-  /** @internal Runs the work, and then commits, or gives back after an error. */
-  async perform<T>(work: () => Promise<T> | T, signal: AbortSignal | undefined): Promise<T> {
+  /** @internal Runs `first` and the work, and then commits, or gives back after an error. */
+  async perform<T>(
+    work: (txn: this) => Promise<T> | T,
+    signal?: AbortSignal,
+    first?: () => Promise<unknown>,
+  ): Promise<T> {
     const { gateways } = this.#link;
     gateways.checkOpen();
     signal?.throwIfAborted();
@@ -288,7 +286,8 @@ export class Transaction {
     signal?.addEventListener("abort", abort);
     gateways.users.add(user);
     try {
-      const result = await this.#block.run(work);
+      if (first) await first();
+      const result = await this.#block.run(work, this);
       if (this.#state === "rolledBack" && this.#givenUp.length > 0) this.#checkGivenUpByWork();
       else if (this.#state !== "detached") await this.commit();
       return result;
@@ -318,7 +317,7 @@ export class Transaction {
 
   #checkGivenUpByWork(): void {
     if (this.#givenUp.some((call) => call.byWork)) return;
-    const who = "code that the work does not await";
+    const who = "code outside the block's own function";
     if (!this.#link.resumed) throw new RolledBack(`${who} has rolled the transaction back`);
     throw new Unavailable(`${who} has given the hold up, but it may still be there`, { transient: true });
   }
@@ -561,6 +560,9 @@ export class Transaction {
     this.#link.close();
   }
 }
+
+// eslint-disable-next-line @typescript-eslint/unbound-method -- They are only looked for on the stack.
+const { rollback: ROLLBACK, giveBack: GIVE_BACK } = Transaction.prototype;
 
 /** At least one part, and none larger than `PART_BYTES` and one item. */
 function inParts<Item>(items: Item[], sizeOf: (item: Item) => number): Item[][] {

@@ -34,6 +34,33 @@ describe("the client", { concurrency: true }, () => {
     await eventually(() => isFree(k));
   });
 
+  test("a rollback is the work's own only if the block's function calls it", async () => {
+    const helper = async (txn: lh.Transaction) => {
+      await txn.get(fresh());
+      await txn.rollback();
+    };
+    const repeats: lh.Work<void> = async (txn) => {
+      await helper(txn);
+      await txn.giveBack();
+    };
+    for (const own of [helper, repeats, (txn: lh.Transaction) => txn.rollback()]) await db.run(own);
+    const others: lh.Work<unknown>[] = [
+      (txn) => helper(txn),
+      (txn) => Promise.race([helper(txn)]),
+      async (txn) => await Promise.race([txn.get(fresh()).then(txn.rollback.bind(txn))]),
+    ];
+    for (const other of others) await assert.rejects(db.run(other), lh.RolledBack);
+
+    // One function is the work of two blocks, and the second ends the first.
+    let [first, wake]: [lh.Transaction | undefined, () => void] = [undefined, () => undefined];
+    const shared = async (txn: lh.Transaction) => {
+      if ((first ??= txn) === txn) return new Promise<void>((resolve) => (wake = resolve));
+      await first.rollback();
+      wake();
+    };
+    await Promise.all([assert.rejects(db.transaction(shared), lh.RolledBack), db.transaction(shared)]);
+  });
+
   test("bad arguments are named, and leave the transaction as it was", async () => {
     const k = fresh();
     await db.transaction(async (txn) => {

@@ -29,7 +29,7 @@ const buffers: Buffer[] = [];
 const errors = new Map<unknown, unknown>();
 /** Their work is to count as the one that has done that. */
 const givenUp = new Set<unknown>();
-const plans = new Map<unknown, unknown>();
+const plans = new Map<unknown, string>();
 const blocks = new Map<unknown, { stop: AbortController; resolve: () => void; reject: (error: unknown) => void }>();
 
 const camel = (name: string) => name.replace(/_(.)/g, (_, letter: string) => letter.toUpperCase());
@@ -68,22 +68,16 @@ function fromJson(name: string, value: unknown): unknown {
   );
 }
 
-async function follow(plan: unknown, txn: lh.Transaction): Promise<unknown> {
+/** The ways to wait for a rollback of the work's own. */
+const WAITS: Partial<Record<string, (rollback: Promise<void>) => Promise<unknown>>> = {
+  awaited_later: (rollback) => sleep(500).then(() => rollback),
+  second_handler: (rollback) => (rollback.catch(console.error), rollback),
+  with_timeout: (rollback) => Promise.race([rollback, sleep(600_000, null, { ref: false })]),
+  beside_another: (rollback) => Promise.allSettled([rollback, sleep(50)]),
+};
+
+async function armWatchdog(plan: string, txn: lh.Transaction): Promise<unknown> {
   switch (plan) {
-    case "awaited_later": {
-      const rollback = txn.rollback();
-      await sleep(500);
-      return rollback;
-    }
-    case "second_handler": {
-      const rollback = txn.rollback();
-      rollback.catch(console.error);
-      return rollback;
-    }
-    case "with_timeout":
-      return Promise.race([txn.rollback(), sleep(600_000, null, { ref: false })]);
-    case "beside_another":
-      return Promise.allSettled([txn.rollback(), sleep(50)]);
     case "task": {
       // The work waits for the first of the two, and the payment wins as the rollback begins.
       const paid = new AbortController();
@@ -105,6 +99,14 @@ async function follow(plan: unknown, txn: lh.Transaction): Promise<unknown> {
         await sleep(600_000, null, { ref: false });
       };
       return Promise.race([once(paid.signal, "abort"), watchdog()]);
+    }
+    case "failing_task": {
+      const watchdog = async () => {
+        await sleep(50);
+        await txn.rollback();
+        throw new lh.Unavailable("the payment is slow", { transient: true });
+      };
+      return Promise.race([sleep(600_000, null, { ref: false }), watchdog()]);
     }
     case "timer":
       return new Promise<void>((fired) => setTimeout(() => void txn.rollback().then(() => fired()), 50));
@@ -130,7 +132,8 @@ function block(
       say({ id, work: txn });
     });
     if (givenUp.has(txn)) await (txn as lh.Transaction).giveBack();
-    if (plans.has(txn)) await follow(plans.get(txn), txn as lh.Transaction);
+    const plan = plans.get(txn);
+    if (plan) await (WAITS[plan]?.((txn as lh.Transaction).rollback()) ?? armWatchdog(plan, txn as lh.Transaction));
   };
   if (call === "snapshot") return db.snapshot(work, options);
   return call === "resume" ? db.resume(handle as string, work, options) : db[call](work, options);
@@ -174,7 +177,7 @@ function perform(id: number, target: unknown, call: string, { cancelAfterMs, ...
       if (!options.asWatchdog) givenUp.add(target);
       return (target as lh.Transaction)[call]();
     case "plan":
-      plans.set(target, options.how);
+      plans.set(target, options.how as string);
       return;
     case "stall":
       stall(options.forMs as number);
@@ -218,6 +221,6 @@ async function answer(request: { id: number; on: string; call: string; with: Opt
   }
 }
 
-say({ features: ["stall", "reuse", "renewal", "cancel", "tasks", "event_loop", "multiplex", "keep_alive"] });
+say({ features: ["stall", "reuse", "renewal", "cancel", "tasks", "races", "event_loop", "multiplex", "keep_alive"] });
 for await (const line of createInterface(process.stdin)) void answer(JSON.parse(line) as never);
 process.exit();
