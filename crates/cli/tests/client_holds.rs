@@ -78,6 +78,7 @@ async fn a_large_transaction_is_handed_on_twice_with_its_reads_and_its_old_owner
     assert_eq!(third.get("price").await, Ok(Some("dearer".into())));
     let at = third.commit().await.unwrap();
     assert_eq!(store.db.resume(old).await.err(), Some(Error::HandleReplaced));
+    assert!(!Error::HandleReplaced.is_retry_safe(), "the hold has committed");
     assert_eq!(store.db.resume(new).await.err(), Some(Error::Committed { at }));
     let stored = store.db.snapshot().await.unwrap().scan(Range::prefix("row/"), 10).await.unwrap();
     assert!(stored.iter().map(|(_, value)| value).eq(rows.iter().map(|(_, value)| value)));

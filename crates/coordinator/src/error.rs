@@ -173,7 +173,9 @@ impl Error {
         let is_unreadable = matches!(self, Error::Damaged { key: None, .. });
         !unanswered
             && !is_unreadable
-            && !matches!(self, Error::Unknown { .. } | Error::Committed { .. } | Error::Detached)
+            && !matches!(self, Error::Unknown { .. } | Error::Committed { .. })
+            // The hold's latest handle may commit it, or have done so.
+            && !matches!(self, Error::Detached | Error::HandleReplaced)
     }
 
     /// Running the transaction again, from its begin or its resume, is safe and may well succeed.
