@@ -177,6 +177,18 @@ impl Errands {
         self.destinations.is_empty()
     }
 
+    /// The transactions that a primary is to be asked about, or is being. One may come more than once.
+    pub fn txns(&self) -> impl Iterator<Item = TxnId> {
+        self.destinations.values().flat_map(|it| {
+            let in_flight = it.in_flight.iter().flat_map(|(.., batch)| batch).map(|&(_, txn)| txn);
+            it.due.iter().flat_map(|queue| queue.members.iter().copied()).chain(in_flight)
+        })
+    }
+
+    pub fn count_due(&self) -> usize {
+        self.destinations.values().map(Destination::count_due).sum()
+    }
+
     /// A question about the transaction is due, and these callers wait for the answer.
     pub fn ask_primary(&mut self, now: LeaseTime, txn: Txn, reason: Reason, waiters: impl Iterator<Item = Caller>) {
         self.ask(now, txn.primary, waiters).due[reason as usize].push(txn.id);

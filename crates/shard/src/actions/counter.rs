@@ -25,8 +25,8 @@ use std::borrow::Cow;
 const PUSH_UNFOLDED: usize = 16_000;
 /// Past this many on the shard, a counter that cannot fold takes no more deltas.
 const MAX_UNFOLDED: usize = 100_000;
-/// In a cut, `available` looks for lapsed reservations among so many. Pages poll it, so it must not walk them all.
-const MOST_LOOKED_AT: usize = 1_024;
+/// In a cut, `available` waits for word of so many reservations at a time.
+const AWAITED_AT_ONCE: usize = 1_024;
 
 /// What a request wants of one row.
 #[derive(Clone, Copy)]
@@ -142,12 +142,22 @@ pub fn available<'a>(s: &Snapshot, call: &Call, key: &'a Key, fx: &mut Effects<'
     awaited.map_err(|wait| if call.fresh.is_some() { wait } else { Until::Timestamp.into() })?;
     let (counter, _) = find(s, key)?;
     await_word_of(s, call, shrinkers(s, &counter))?;
-    let debtors = counter.shares().take(MOST_LOOKED_AT).filter(|(_, share)| share.debit() > 0);
-    await_cut_off(s, call, debtors.map(|(&txn, _)| txn))?;
+    await_cut_off(s, call, cut_off_debtors(s, &counter).take(AWAITED_AT_ONCE))?;
     let left = (counter.available() + counted_twice(s, &counter)).clamp(0, i64::MAX.into()) as u64;
     // Whoever is told so will not try a take, which would have the shard ask about the reservations.
     fx.short_of = (left == 0).then_some(key);
     Ok(Response::Available(New(left)).into())
+}
+
+/// Those with a reservation whose primaries do not answer. Pages poll `available`, so this does not walk a crowd of shares to
+/// find a few. Such a primary's question is among the errands within a second of the lease's end.
+fn cut_off_debtors<'s>(s: &'s Snapshot, counter: &'s Counter) -> impl Iterator<Item = TxnId> + 's {
+    let errands = &s.questions.errands;
+    let is_crowded = counter.shares().len() > AWAITED_AT_ONCE.max(errands.count_due());
+    let sharers = (!is_crowded).then(|| counter.shares().map(|(&txn, _)| txn)).into_iter().flatten();
+    let either = is_crowded.then(|| errands.txns()).into_iter().flatten().chain(sharers);
+    let cut_off = either.filter(|&txn| s.questions.needs_courier(s.cx.now, txn));
+    cut_off.filter(|&txn| counter.share(txn).is_some_and(|share| share.debit() > 0))
 }
 
 /// For a key that nobody is in the way of. Gives the row's number if it is not a counter yet.
