@@ -21,7 +21,7 @@ A row that changed and changed back passes. That is right, since the promise is 
 I first meant it to fail the call with `Conflict`. Three things would then have been worse than before. The coordinator does
 not know which granted row was the newer one, and `run` needs that key. `skip_locked` used to pass over newer rows, and would
 fail. And a late copy of a first request can raise the primary's record with no newer row at all, which would be a conflict
-from nowhere. So a failed refresh pins the transaction, gives the keys back and asks again. The shards then answer exactly as
+from nowhere. So a failed refresh pins [the call](bugs/one-try-hides-lapsed-seats.md), gives the keys back and asks again. The shards then answer exactly as
 they used to, for one more round trip in a case that fails anyway.
 
 A call whose keys have all been read is sent as pinned from the start. Its losers are still turned away in line, with no grant.

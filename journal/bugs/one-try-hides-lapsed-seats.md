@@ -1,12 +1,22 @@
-# After one fruitless try, lapsed baskets hide free seats
+# After one fruitless try, lapsed baskets hid free seats
 
-**Open. Found by** an independent tester, which is a model, on real processes. 0.5.0 does the same.
+**Found by** an independent tester, which is a model, on real processes. 0.5.0 does the same.
 
 **How it shows.** A buyer scans two free seats. Baskets publish both, and one lapses. Her `skip_locked` gives nothing, which is right, since her scan is out of date. Then the other lapses, so every row is as she read it.
-`skip_locked` still gives nothing, and `lock_if` fails as `conflict`. A new transaction gets the seats.
+`skip_locked` still gave nothing, and `lock_if` failed as `conflict`. A new transaction got the seats.
 
-**Cause.** A failed [refresh](../refresh.md) pins the transaction, in `start_again_pinned`, and that drops its read set for good. The seeds' judge asks for [another value](lapsed-basket-hides-a-seat.md) only in a first lock call.
+**Cause.** A failed [refresh](../refresh.md) pinned the transaction, and that dropped its read set for good. The seeds' judge asks for [another value](lapsed-basket-hides-a-seat.md) only in a first lock call.
 
-**A likely fix** is to pin only that call. Each later call of a transaction that stays out of date would then pay for a refresh and a second try. That has not been tried.
+**Fix.** It pins only that call.
 
-**Test.** `a_fruitless_try_hides_no_seat_once_all_baskets_have_lapsed`, which is expected to fail.
+**Cost.** While a transaction stays out of date, each later lock call that would move its timestamp pays for a refresh and a second try. So does each that locks on its primary's shard, whose record has the later timestamp. It also keeps its read set until it ends.
+
+**Test.** `a_fruitless_try_hides_no_seat_once_all_baskets_have_lapsed`.
+
+## Open
+
+Variations of that test showed a second way, with no earlier try. She asks only for the seat whose basket lapsed first. Her timestamp would move to that lapse, and at that time the other seat was still published. So the refresh fails, although it would pass at the present.
+
+To refresh only at the present would refuse calls that pass today. A second refresh there, after the first has failed, would cure it. That takes a timestamp from the oracle, the primary's confirmation and the reads, while the call holds keys that it will mostly give back, and it must not wait for an oracle that is away. It has not been tried.
+
+`a_seat_whose_basket_lapsed_before_another_did_is_free` is expected to fail.

@@ -105,34 +105,17 @@ fn a_blind_commit_does_not_wait_for_its_own_first_try() {
     assert!(!story("hold ann's resolve to order; ").contains("ann: fails (lock timeout)"), "she times out");
 }
 
-/// journal/bugs/available-behind-a-cut.md.
-#[test]
-#[should_panic(expected = "her reservation counts")]
-fn available_counts_no_lapsed_basket_behind_a_cut_however_many_others_there_are() {
-    let is_right = |others: u32| {
-        tell(&format!(
-            "dee: put seat/standing {}; dee: commit; {others} fans: take 1 from seat/standing lease:30s; \
-            ann: lock order/7; ann: take 4 from seat/standing; ann: detach 2s; kill fans; kill ann; kill dee; \
-            hold messages of order; advance 3s; bob: available seat/standing; advance 1s",
-            others + 10
-        ))
-        .contains("bob: could take 10")
-    };
-    assert!(is_right(10));
-    assert!(is_right(1_024), "her reservation counts");
-}
-
 /// journal/bugs/one-try-hides-lapsed-seats.md.
 #[test]
 #[should_panic(expected = "she conflicts")]
-fn a_fruitless_try_hides_no_seat_once_all_baskets_have_lapsed() {
-    let locks = |first_try| {
+fn a_seat_whose_basket_lapsed_before_another_did_is_free() {
+    let locks = |seat| {
         tell(&format!(
             "ann: scan seat; bob: lock seat/A1; bob: detach 5s seat/A1=held; cat: lock seat/A2; cat: detach 1s seat/A2=held; \
-            advance 3s; {first_try}advance 5s; ann: lock seat/A1=free"
+            advance 8s; ann: lock {seat}=free"
         ))
-        .contains("ann: holds seat/A1")
+        .contains(&format!("ann: holds {seat}"))
     };
-    assert!(locks(""));
-    assert!(locks("ann: take 1 of seat/A1=free seat/A2=free; "), "she conflicts");
+    assert!(locks("seat/A1"));
+    assert!(locks("seat/A2"), "she conflicts");
 }

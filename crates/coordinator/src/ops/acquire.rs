@@ -5,7 +5,8 @@
 //! transaction, whose rows were still its own then. Or, in a first call, each shard has covered it by itself.
 //!
 //! If that timestamp is later than the one of earlier plain reads, those are refreshed. If one has changed, the
-//! transaction is pinned and the call starts again, so that the shards refuse or skip exactly the keys with newer commits.
+//! call starts again as a pinned one, so that the shards refuse or skip exactly the keys with newer commits. The next call
+//! tries anew, since the row may have changed back by then.
 //!
 //! A call is all or nothing. A failed first call takes its identity with it, and a later one gives
 //! back each key that it asked for. Values are counted as they arrive, so a call for too many bytes fails
@@ -467,7 +468,6 @@ impl Acquire {
 
     fn start_again_pinned(&mut self, txn: &mut Transaction, world: &mut World) {
         txn.close_calls(world);
-        txn.pin(world);
         self.give_back(txn, world);
         self.forget_grants(world);
         (self.start, self.reading.give_up_at) = (StartTs::of(txn, true), world.give_up_at());
