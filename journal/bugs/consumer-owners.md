@@ -53,6 +53,7 @@ Every authority begins with a `client`, so a change of the authority makes that 
 
 **Cost.** A new authority's certificate needs `--renews` even if it keeps its name, as the manual already said.
 
-**What cannot be fixed.** Two certificates of one name that have been issued already, with no owner of their own, look like a certificate and its renewal.
+**What cannot be fixed.** Two certificates of one name that have been issued already, with no owner of their own, look like a certificate and its renewal. Each pair has one name, two keys and two serial numbers, and after a change of the authority two issuers. Either may be used beside the other, as in a rolling restart.
+To refuse the second key would stop the consumer at each such renewal, and with an authority of your own at every one. `two_certificates_of_one_name_from_an_earlier_release_have_two_owners` is expected to fail.
 
 **Test.** The last lines of `a_name_that_is_issued_again_has_another_owner_unless_it_renews`.

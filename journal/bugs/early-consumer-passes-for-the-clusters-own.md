@@ -18,4 +18,7 @@ To count only commits from before the restore would also have cured the last. Bu
 
 ## Open
 
-A name that has handled the rows of a restore by 0.5.0 can still pass, for the reason above. `a_name_that_has_handled_only_the_rows_of_a_restore_by_0_5_0_is_lost` is expected to fail.
+A name that has handled the rows of a restore by 0.5.0 can still pass, for the reason above. Take two names that opened at one time before the restore, of which only the second had a commit before it, and that have both handled a commit since. The first has skipped the old cluster's last commits, and the second nothing.
+0.5.0 leaves the same bookmark for both, and the history between may have been collected. So no rule can tell them apart.
+
+To refuse both would end, at the upgrade, consumers that are in order, and send them to a snapshot past commits that they still have to handle. It would give the first nothing back. `a_name_that_has_handled_only_the_rows_of_a_restore_by_0_5_0_is_lost` is expected to fail.

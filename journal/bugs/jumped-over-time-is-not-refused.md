@@ -15,4 +15,8 @@
 ## Open
 
 A new leader whose clock is a minute ahead of the last one's logs just what it would after an outage of a minute. To tell the two apart, followers would have to compare their clocks with the leader's beforehand, and after a restart of all nodes nothing could.
-To refuse both would refuse every time within an outage. `so_is_one_between_the_clocks_of_two_leaders` is expected to fail.
+Two histories then leave the same disks, and the same readings of every clock since: one with right clocks and an outage of 70 s, and one with a first clock that is 60 s behind and an outage of 10 s. A time in the gap has other rows in each, so no rule answers both rightly.
+
+To refuse every gap would refuse each time within an election or an outage, on clusters whose clocks are right. Nor would it end the wrong answers. In the second history, every time in the first leader's term gives the rows of a minute later, and nothing shows that either. A time in the gap is off by no more than that.
+
+`so_is_one_between_the_clocks_of_two_leaders` is expected to fail.
