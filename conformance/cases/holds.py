@@ -304,6 +304,22 @@ def a_late_answer_vouches_for_no_hold_that_max_hold_has_ended(w: World, call: st
         answer.result()
 
 
+@case(slow=True)
+def a_resumers_late_answer_vouches_for_no_hold_that_max_hold_has_ended(w: World) -> None:
+    app = w.client(way := w.proxy(), lease_ms=LONG_MS, timeout_ms=LONG_MS)
+    basket = w.db.transaction(lease_ms=LONG_MS, max_hold_ms=10_000)
+    basket.lock([w.key])
+    ends = time.monotonic() + 10
+    txn = app.resume(basket.detach(600_000))
+    way.cut("replies")
+    answer = later(txn.detach, 600_000)
+    time.sleep(max(0, ends - time.monotonic()))
+    w.db.run(lambda other: other.lock([w.key]))
+    way.heal()
+    with fails("expired"):
+        answer.result()
+
+
 @case(call=["detach", "publish", "extend"], late_ms=[3500, 6500])
 def a_late_answer_vouches_for_no_hold_that_has_run_out(w: World, call: str, late_ms: int) -> None:
     """The ttl is 6 s. An answer that has used up half of it is followed by another call."""

@@ -3,7 +3,7 @@
 import time
 
 from harness.remote import tries
-from harness.world import LONG_MS, World, later
+from harness.world import LONG_MS, World
 from known_issues import open_bug, should
 
 
@@ -26,18 +26,3 @@ def a_gateway_that_has_been_restarted_is_used_when_the_next_one_is(w: World) -> 
     time.sleep(5.5)
     second.close()
     should(tries(lambda: [db.get(w.key)], "unavailable"), "the healthy one is passed over")
-
-
-@open_bug("python", slow=True)
-def a_resumers_late_answer_vouches_for_no_hold_that_max_hold_has_ended(w: World) -> None:
-    app = w.client(way := w.proxy(), lease_ms=LONG_MS, timeout_ms=LONG_MS)
-    basket = w.db.transaction(lease_ms=LONG_MS, max_hold_ms=10_000)
-    basket.lock([w.key])
-    ends = time.monotonic() + 10
-    txn = app.resume(basket.detach(600_000))
-    way.cut("replies")
-    answer = later(txn.detach, 600_000)
-    time.sleep(max(0, ends - time.monotonic()))
-    w.db.run(lambda other: other.lock([w.key]))
-    way.heal()
-    should(not tries(answer.result, "expired"), "it gives the handle of a hold that has ended")

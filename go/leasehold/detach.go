@@ -54,7 +54,7 @@ func (t *Txn) detach(ctx context.Context, request *pb.Request) (string, error) {
 	if err = cmp.Or(err, t.check(answer)); err != nil {
 		return "", err
 	}
-	if err := t.confirm(ctx, answer.GetHandle(), request.GetDetach().TtlMs, began); err != nil {
+	if err := t.confirm(ctx, answer, request.GetDetach().TtlMs, began); err != nil {
 		t.fail(err)
 		return "", err
 	}
@@ -71,9 +71,9 @@ func (t *Txn) publish(ctx context.Context, request *pb.Request) (string, error) 
 	began := time.Now()
 	t.state = mayBeFound
 	answer, err := t.exchange(ctx, request)
-	if handle := answer.GetHandle(); handle != "" {
+	if answer.GetHandle() != "" {
 		noteCommit(answer.PublishedBy)
-		if err = t.confirm(ctx, handle, request.GetDetach().TtlMs, began); errors.Is(err, ErrRolledBack) {
+		if err = t.confirm(ctx, answer, request.GetDetach().TtlMs, began); errors.Is(err, ErrRolledBack) {
 			t.close(rolledBack, err)
 			return "", err
 		}
@@ -93,13 +93,13 @@ func (t *Txn) publish(ctx context.Context, request *pb.Request) (string, error) 
 	return answer.GetHandle(), t.check(answer)
 }
 
-// confirm starts the ttl again if half of it may have gone, or all of MaxHold.
-func (t *Txn) confirm(ctx context.Context, handle string, ttlMs uint32, began time.Time) error {
-	if until(began.Add(duration(ttlMs)/2)) > 0 && !t.link.hasUsedMaxHold() {
+// confirm starts the ttl again if half of the hold's time may have gone.
+func (t *Txn) confirm(ctx context.Context, answer *pb.Response, ttlMs uint32, began time.Time) error {
+	if until(began.Add(duration(answer.GetLeftMs())/2)) > 0 {
 		return nil
 	}
 	err := t.insist(ctx, func(ctx context.Context) error {
-		_, err := extend(ctx, t.link.pool, handle, ttlMs)
+		_, err := extend(ctx, t.link.pool, answer.GetHandle(), ttlMs)
 		return err
 	})
 	// Somebody has found it, or had its handle beforehand.

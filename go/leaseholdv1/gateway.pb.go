@@ -2393,7 +2393,10 @@ type Response struct {
 	// With the `start_ts` that answers a `Snapshot`: the cluster that issued it.
 	Cluster string `protobuf:"bytes,20,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	// With the `handle` of a first detach that publishes: its rows were committed at this timestamp or below. It counts for `after`.
-	PublishedBy   uint64 `protobuf:"varint,21,opt,name=published_by,json=publishedBy,proto3" json:"published_by,omitempty"`
+	PublishedBy uint64 `protobuf:"varint,21,opt,name=published_by,json=publishedBy,proto3" json:"published_by,omitempty"`
+	// With a `handle`: how long the hold lasts, counted from when the call was sent. It is under the ttl if `max_hold_ms` ends sooner.
+	// If half of it has gone, call `ExtendHold` before you give the handle.
+	LeftMs        uint32 `protobuf:"varint,22,opt,name=left_ms,json=leftMs,proto3" json:"left_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2554,6 +2557,13 @@ func (x *Response) GetCluster() string {
 func (x *Response) GetPublishedBy() uint64 {
 	if x != nil {
 		return x.PublishedBy
+	}
+	return 0
+}
+
+func (x *Response) GetLeftMs() uint32 {
+	if x != nil {
+		return x.LeftMs
 	}
 	return 0
 }
@@ -4711,7 +4721,7 @@ const file_leasehold_v1_gateway_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12-\n" +
 	"\x06absent\x18\x02 \x01(\v2\x13.leasehold.v1.EmptyH\x00R\x06absent\x12\x18\n" +
 	"\x06equals\x18\x03 \x01(\fH\x00R\x06equalsB\b\n" +
-	"\x06expect\"\xda\x04\n" +
+	"\x06expect\"\xf3\x04\n" +
 	"\bResponse\x12(\n" +
 	"\x04ping\x18\x01 \x01(\v2\x12.leasehold.v1.PingH\x00R\x04ping\x12(\n" +
 	"\x04rows\x18\x02 \x01(\v2\x12.leasehold.v1.RowsH\x00R\x04rows\x12\x1f\n" +
@@ -4728,7 +4738,8 @@ const file_leasehold_v1_gateway_proto_rawDesc = "" +
 	"\x06stream\x18\f \x01(\rR\x06stream\x12,\n" +
 	"\x06waited\x18\r \x01(\v2\x14.leasehold.v1.WaitedR\x06waited\x12\x18\n" +
 	"\acluster\x18\x14 \x01(\tR\acluster\x12%\n" +
-	"\fpublished_by\x18\x15 \x01(\x04B\x020\x01R\vpublishedByB\x06\n" +
+	"\fpublished_by\x18\x15 \x01(\x04B\x020\x01R\vpublishedBy\x12\x17\n" +
+	"\aleft_ms\x18\x16 \x01(\rR\x06leftMsB\x06\n" +
 	"\x04kind\"X\n" +
 	"\x06Waited\x12\x0e\n" +
 	"\x02ms\x18\x01 \x01(\rR\x02ms\x12\x10\n" +

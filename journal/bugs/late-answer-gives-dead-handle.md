@@ -22,8 +22,10 @@ The fear was that the judges of the seeds and `chaos`, which detach for 1 to 200
 ## A hold that `max_hold` ends
 
 Another tester, also a model, gave a transaction a `max_hold` of 2 s, a ttl of 600 s and an answer that took 3 s. The thin clients compared that only with the ttl, and gave a dead handle.
-They now also follow a `detach` with `extend` once the transaction's own `max_hold` may have passed. Go and Java count that from a request for the token too, since it opens the record.
-The test is `holds.a_late_answer_vouches_for_no_hold_that_max_hold_has_ended`.
+The first fix had each client count its own `max_hold`. But a resumer's client does not know the hold's, and the coordinator did not look at it either, so Rust gave such a handle if the answer took under a second.
 
-**Open.** A resumer's client does not know the hold's `max_hold`, so its late `detach` still gives such a handle. By its code, so does Rust's if the answer takes under a second.
-The detach's answer should carry the time that is left, as that of `extend` does. Until then, `extend` before charging a card. The test is `a_resumers_late_answer_vouches_for_no_hold_that_max_hold_has_ended`.
+**Fix.** The coordinator knows when `max_hold` can end at the earliest. Past that it asks the shard, as for a late ttl. The gateway's answer says how long the hold lasts, in `left_ms`, and a client calls `extend` once half of that may have gone. That replaces the clients' own counts.
+
+**Cost.** A gateway of 0.5.0 sends no `left_ms`, so a new client follows each detach there with `extend`.
+
+**Tests.** `holds.a_late_answer_vouches_for_no_hold_that_max_hold_has_ended`, `holds.a_resumers_late_answer_vouches_for_no_hold_that_max_hold_has_ended`, and in the simulator `a_detach_gives_no_handle_of_a_hold_that_max_hold_has_ended_meanwhile`.

@@ -22,7 +22,6 @@ export class Link {
   resumed: pb.Resumed | undefined;
   waited: pb.Waited | undefined;
   readonly #options: pb.Options;
-  readonly #began = now();
   #stream: Stream | undefined;
   #wasAnswered = false;
   #isClosed = false;
@@ -41,10 +40,6 @@ export class Link {
 
   get lockWaitMs(): number | undefined {
     return this.#options.lockWaitMs;
-  }
-
-  get mayHaveUsedMaxHold(): boolean {
-    return now() >= this.#began + Number(this.#options.maxHoldMs ?? Infinity);
   }
 
   get isSerializable(): boolean {

@@ -224,7 +224,7 @@ export class Transaction {
       });
       if ((answer.ended ?? answer.error)?.kind === "unavailable") answer = (await recover()) ?? answer;
       const { handle = "" } = this.#check(answer);
-      await this.#confirm(handle, detach.ttlMs, began).catch((error: unknown) => {
+      await this.#confirm(answer, detach.ttlMs, began).catch((error: unknown) => {
         this.#fail(error);
         throw error;
       });
@@ -322,9 +322,9 @@ export class Transaction {
     throw new Unavailable(`${who} has given the hold up, but it may still be there`, { transient: true });
   }
 
-  /** Starts the ttl again if half of it may have gone, or all of `maxHoldMs`. */
-  async #confirm(handle: string, ttlMs: number, began: number): Promise<void> {
-    if (now() < began + ttlMs / 2 && !this.#link.mayHaveUsedMaxHold) return;
+  /** Starts the ttl again if half of the hold's time may have gone. */
+  async #confirm({ handle = "", leftMs }: Answer, ttlMs: number, began: number): Promise<void> {
+    if (now() < began + leftMs / 2) return;
     await this.#link.gateways.extend({ handle, ttlMs }).catch((error: unknown) => {
       // Somebody has found it, or had its handle beforehand.
       if (!(error instanceof AlreadyCommitted || error instanceof HandleReplaced)) throw error;
@@ -340,7 +340,7 @@ export class Transaction {
     try {
       answer = await this.#exchange({ detach, after: lastCommit() });
       if (answer.publishedBy) noteCommit(answer.publishedBy);
-      if (answer.handle !== undefined) await this.#confirm(answer.handle, detach.ttlMs, began);
+      if (answer.handle !== undefined) await this.#confirm(answer, detach.ttlMs, began);
     } catch (error) {
       if (answer && error instanceof RolledBack) {
         this.#close("rolledBack", { error });

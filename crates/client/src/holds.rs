@@ -41,9 +41,9 @@ impl Client {
 
     /// Starts the ttl of the hold's last detach again, for a caller that has only now heard of that detach.
     #[doc(hidden)]
-    pub async fn restart_ttl(&self, handle: HoldHandle) -> Result<()> {
+    pub async fn restart_ttl(&self, handle: HoldHandle) -> Result<Duration> {
         self.before_refusing(Some(handle.cluster)).await?;
-        ask!(self.session()?, Op::Restart(handle), Extended).map(drop)
+        ask!(self.session()?, Op::Restart(handle), Extended).map(Duration::from_micros)
     }
 
     /// No commit that this process has been told of is higher, nor any row that it has published with a first detach.

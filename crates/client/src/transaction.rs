@@ -357,13 +357,23 @@ impl Transaction {
         ttl: Duration,
         rows: impl IntoIterator<Item = (impl AsRef<[u8]>, impl AsRef<[u8]>)>,
     ) -> Result<HoldHandle> {
+        Ok(self.detach_with_time_left(ttl, rows).await?.0)
+    }
+
+    /// For a gateway, whose own answer may be late. The time counts from this call's beginning, or later.
+    #[doc(hidden)]
+    pub async fn detach_with_time_left(
+        &mut self,
+        ttl: Duration,
+        rows: impl IntoIterator<Item = (impl AsRef<[u8]>, impl AsRef<[u8]>)>,
+    ) -> Result<(HoldHandle, Duration)> {
         let publish =
             std::collections::BTreeMap::from_iter(rows.into_iter().map(|(key, value)| (owned(key), owned(value))));
         self.token().await?;
         let secret = self.resumed.map_or_else(crate::runtime::random, |(_, secret)| secret);
         let op = Op::Detach { ttl: micros(ttl), secret, wait: micros(self.lock_wait), publish };
         let result = ask!(self.session, op, Detached);
-        self.note(result)
+        self.note(result).map(|(handle, left)| (handle, Duration::from_micros(left)))
     }
 
     /// For a resumed transaction: the handle that [`Transaction::detach`] will give. If the answer to that is lost, either

@@ -200,7 +200,8 @@ pub enum Answer {
     /// Its place among those offered, and its values.
     Group(Option<(usize, Vec<Option<Value>>)>),
     Token(Token),
-    Detached(HoldHandle),
+    /// With how long the hold lasts, counted from the call's beginning or later: its ttl, unless `max_hold` ends sooner.
+    Detached((HoldHandle, Micros)),
     Found(Option<Box<FoundHold>>),
     /// The time that the hold has left.
     Extended(Micros),

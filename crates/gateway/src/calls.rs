@@ -60,7 +60,8 @@ pub async fn execute(
         Call::Detach(api::Detach { ttl_ms, publish }) => {
             let rows = publish.into_iter().map(|row| Some((row.key, row.value?))).collect::<Option<Vec<_>>>();
             let rows = rows.ok_or_else(|| Error::Invalid("a published row needs a value".into()))?;
-            Kind::Handle(txn.detach_publishing(Duration::from_millis(ttl_ms.into()), rows).await?.to_string()).into()
+            let (handle, left) = txn.detach_with_time_left(Duration::from_millis(ttl_ms.into()), rows).await?;
+            detached(handle.to_string(), left)
         }
         Call::Resume(_) => return Err(Error::Invalid("a resume belongs in a stream's first message".into())),
         Call::Rerun(_) => return Err(Error::Invalid("a rerun must be a stream's first call, with no writes".into())),
@@ -72,6 +73,10 @@ pub async fn execute(
         Call::Token(_) => Response { token: txn.token().await?.to_string(), ..Kind::Done(Empty {}).into() },
         Call::Commit(_) | Call::Rollback(_) | Call::GiveBack(_) => unreachable!("the stream runs those that end it"),
     })
+}
+
+pub fn detached(handle: String, left: Duration) -> Response {
+    Response { left_ms: left.as_millis().try_into().unwrap_or(u32::MAX), ..Kind::Handle(handle).into() }
 }
 
 /// `retry` becomes what the earlier attempts have learnt.

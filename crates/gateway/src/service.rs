@@ -248,7 +248,7 @@ impl Gateway for Methods {
 
     async fn finish(&self, request: tonic::Request<api::FinishRequest>) -> Result<tonic::Response<Response>, Status> {
         self.answer(request, async |Service { db, .. }, request| {
-            Ok(finish(&db, parse_token(&request.token)?, request).await.map_err(unanswered)?.into())
+            finish(&db, parse_token(&request.token)?, request).await.map_err(unanswered)
         })
         .await
     }

@@ -35,11 +35,6 @@ class Link:
         self._answered = self._closed = False
         self._spoke_at = -math.inf
         """The last word on a stream that has broken."""
-        self._began = now()
-
-    @property
-    def may_have_used_max_hold(self) -> bool:
-        return self.options.HasField("max_hold_ms") and now() >= self._began + self.options.max_hold_ms / 1000
 
     @property
     def lease_lost(self) -> bool:

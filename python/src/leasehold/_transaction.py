@@ -257,7 +257,7 @@ class Transaction:
             except errors.Unavailable as error:
                 answer = await self._finish_detach(error)
             try:
-                await self._confirm(answer.handle, request.detach.ttl_ms, began)
+                await self._confirm(answer, request.detach.ttl_ms, began)
             except errors.Error as error:
                 self._fail(error)
                 self._lose_handle()
@@ -421,7 +421,7 @@ class Transaction:
             began, answer = now(), (await self._exchange(request))[0]
             if answer.HasField("handle"):
                 _order.note_commit(answer.published_by)
-                await self._confirm(answer.handle, request.detach.ttl_ms, began)
+                await self._confirm(answer, request.detach.ttl_ms, began)
         except BaseException as error:
             if self._link.is_decided and isinstance(error, errors.RolledBack):
                 self._close(_State.ROLLED_BACK, copy.copy(error))
@@ -446,15 +446,15 @@ class Transaction:
                 await self._give_back()
         return _check(answer).handle
 
-    async def _confirm(self, handle: str, ttl_ms: int, began: float) -> None:
-        """Starts the ttl again if half of it may have gone, or all of `max_hold`."""
-        if now() < began + ttl_ms / 2000 and not self._link.may_have_used_max_hold:
+    async def _confirm(self, answer: pb.Response, ttl_ms: int, began: float) -> None:
+        """Starts the ttl again if half of the hold's time may have gone."""
+        if now() < began + answer.left_ms / 2000:
             return
         self._busy = True
         try:
             # Somebody has found it, or had its handle beforehand.
             with contextlib.suppress(errors.AlreadyCommitted, errors.HandleReplaced):
-                await self._link.gateways.extend(handle, ttl_ms)
+                await self._link.gateways.extend(answer.handle, ttl_ms)
         except errors.RolledBack:
             self._link.is_decided = True
             raise

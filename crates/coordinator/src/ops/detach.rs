@@ -9,6 +9,7 @@
 //!
 //! The ttl counts from when the leader takes the detach, by a clock that may have missed a pause. If the answer is late, by
 //! that clock or by this coordinator's, the ttl is started again before anybody pays, or else the detach fails.
+//! The shard is asked in the same way if `max_hold` may have ended.
 //!
 //! A resumer is a transaction of its own. Rolling that back, as any failure or drop does, leaves the hold as it was.
 //! If it detaches, each shard gives the hold what it has prepared there, on hearing that verdict.
@@ -136,12 +137,14 @@ impl Detaching {
         self.give_up_at = world.give_up_at();
     }
 
-    pub fn advance(&mut self, txn: &mut Transaction, world: &mut World) -> Advance<HoldHandle> {
+    /// Ends with the handle, and for how long the hold lasts, counted from the call's beginning or later.
+    pub fn advance(&mut self, txn: &mut Transaction, world: &mut World) -> Advance<(HoldHandle, Micros)> {
         if let Stage::Restarting(restart) = &mut self.stage {
             let why = match restart.advance(txn, world) {
                 Ok(Progress::Until(at)) => return Ok(Progress::Until(at)),
-                Ok(Progress::Done(1..)) => return Ok(self.let_go(txn, world)),
+                Ok(Progress::Done(left @ 1..)) => return Ok(Progress::Done((self.let_go(txn, world), left))),
                 Ok(Progress::Done(0)) => "it may have run out".into(),
+                Err(ended @ Error::RolledBack(AbortReason::MaxHold)) => return Err(ended),
                 Err(why) => why.to_string(),
             };
             return Err(Error::Unavailable(format!("the detach was answered too late for its ttl: {why}")));
@@ -251,27 +254,28 @@ impl Detaching {
 
     /// Only the shard's clock shows a pause that it had missed, and only this one an answer that was held up on its way.
     /// The restart counts from a reading of the shard's, so a coordinator whose own is wrong gains no time.
-    fn finish(&mut self, txn: &mut Transaction, world: &mut World) -> Advance<HoldHandle> {
+    fn finish(&mut self, txn: &mut Transaction, world: &mut World) -> Advance<(HoldHandle, Micros)> {
         let handle = self.handle(txn, world);
         let most_lost_ms = MOST_LOST_MS.min(u64::from(self.ttl_ms) / 2);
         let is_late = world.router.reading(handle.primary).clock > self.reading + most_lost_ms;
         let was_held_up = world.now() - self.sent_at > most_lost_ms * MS;
-        if !(is_late || was_held_up) {
-            return Ok(self.let_go(txn, world));
+        let left = txn.identity().hold_until.saturating_sub(world.now()).min(Micros::from(self.ttl_ms) * MS);
+        if left > 0 && !(is_late || was_held_up) {
+            return Ok(Progress::Done((self.let_go(txn, world), left)));
         }
         txn.close_calls(world);
         self.stage = Stage::Restarting(Extending::restarting(world, handle)?.into());
         self.advance(txn, world)
     }
 
-    fn let_go(&self, txn: &mut Transaction, world: &mut World) -> Progress<HoldHandle> {
+    fn let_go(&self, txn: &mut Transaction, world: &mut World) -> HoldHandle {
         let handle = self.handle(txn, world);
         txn.let_go(world);
         // A resumer's application has been told the handle beforehand, and a hold that publishes can be found.
         let is_only_handle = |identity: &Identity| identity.resumes.is_none() && !identity.commit_sent;
         txn.unheard.detached = txn.identity.take().filter(is_only_handle).map(Box::new);
         txn.phase = Phase::Detached;
-        Progress::Done(handle)
+        handle
     }
 
     fn leave(&self, txn: &mut Transaction, world: &mut World) {

@@ -316,7 +316,7 @@ impl Story {
             (_, Ok(Answer::Outcome(Outcome::Committed(_)))) => "learns that it committed".into(),
             (_, Ok(Answer::Outcome(Outcome::RolledBack(why)))) => format!("learns that it {}", words::rolled_back(why)),
             (_, Ok(Answer::Outcome(Outcome::Undecided))) => "learns that it is undecided".into(),
-            (_, Ok(Answer::Detached(handle))) => {
+            (_, Ok(Answer::Detached((handle, _)))) => {
                 self.cast[self.world.history.txns[txn].app].handle = Some(handle);
                 "detached".into()
             }

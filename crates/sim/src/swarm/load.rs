@@ -232,7 +232,7 @@ impl Run {
                 }
             }
             (_, Ok(Answer::Token(token)) | Err(Error::Unknown { token })) => self.gossip.tokens.push(token),
-            (Op::Detach { ttl, .. }, Ok(Answer::Detached(handle))) => {
+            (Op::Detach { ttl, .. }, Ok(Answer::Detached((handle, _)))) => {
                 self.gossip.handles.push(*worker.handle.insert(handle));
                 if !self.world.history.txns[txn].prelocks.is_empty() {
                     self.cues.push(self.world.now + GIVEN_BACK, Cue::Inspect);

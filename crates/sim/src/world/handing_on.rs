@@ -22,7 +22,7 @@ impl World {
         let Some(detach) = record.detach.as_mut() else { return };
         match *result {
             // Somebody may have found it first.
-            Ok(Answer::Detached(handle)) => self.handed_on(txn, handle),
+            Ok(Answer::Detached((handle, _))) => self.handed_on(txn, handle),
             Err(_) if lease != Lease::Lost && detach.answered.is_none() => {
                 (record.detach, record.let_go) = (None, None)
             }

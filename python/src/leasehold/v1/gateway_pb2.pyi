@@ -351,7 +351,7 @@ class LockKey(_message.Message):
     def __init__(self, key: _Optional[bytes] = ..., absent: _Optional[_Union[Empty, _Mapping]] = ..., equals: _Optional[bytes] = ...) -> None: ...
 
 class Response(_message.Message):
-    __slots__ = ("ping", "rows", "start_ts", "done", "committed", "error", "ended", "handle", "resumed", "token", "lease", "stream", "waited", "cluster", "published_by")
+    __slots__ = ("ping", "rows", "start_ts", "done", "committed", "error", "ended", "handle", "resumed", "token", "lease", "stream", "waited", "cluster", "published_by", "left_ms")
     PING_FIELD_NUMBER: _ClassVar[int]
     ROWS_FIELD_NUMBER: _ClassVar[int]
     START_TS_FIELD_NUMBER: _ClassVar[int]
@@ -367,6 +367,7 @@ class Response(_message.Message):
     WAITED_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_FIELD_NUMBER: _ClassVar[int]
     PUBLISHED_BY_FIELD_NUMBER: _ClassVar[int]
+    LEFT_MS_FIELD_NUMBER: _ClassVar[int]
     ping: Ping
     rows: Rows
     start_ts: int
@@ -382,7 +383,8 @@ class Response(_message.Message):
     waited: Waited
     cluster: str
     published_by: int
-    def __init__(self, ping: _Optional[_Union[Ping, _Mapping]] = ..., rows: _Optional[_Union[Rows, _Mapping]] = ..., start_ts: _Optional[int] = ..., done: _Optional[_Union[Empty, _Mapping]] = ..., committed: _Optional[_Union[Committed, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., ended: _Optional[_Union[Error, _Mapping]] = ..., handle: _Optional[str] = ..., resumed: _Optional[_Union[Resumed, _Mapping]] = ..., token: _Optional[str] = ..., lease: _Optional[_Union[Lease, _Mapping]] = ..., stream: _Optional[int] = ..., waited: _Optional[_Union[Waited, _Mapping]] = ..., cluster: _Optional[str] = ..., published_by: _Optional[int] = ...) -> None: ...
+    left_ms: int
+    def __init__(self, ping: _Optional[_Union[Ping, _Mapping]] = ..., rows: _Optional[_Union[Rows, _Mapping]] = ..., start_ts: _Optional[int] = ..., done: _Optional[_Union[Empty, _Mapping]] = ..., committed: _Optional[_Union[Committed, _Mapping]] = ..., error: _Optional[_Union[Error, _Mapping]] = ..., ended: _Optional[_Union[Error, _Mapping]] = ..., handle: _Optional[str] = ..., resumed: _Optional[_Union[Resumed, _Mapping]] = ..., token: _Optional[str] = ..., lease: _Optional[_Union[Lease, _Mapping]] = ..., stream: _Optional[int] = ..., waited: _Optional[_Union[Waited, _Mapping]] = ..., cluster: _Optional[str] = ..., published_by: _Optional[int] = ..., left_ms: _Optional[int] = ...) -> None: ...
 
 class Waited(_message.Message):
     __slots__ = ("ms", "key", "holder")

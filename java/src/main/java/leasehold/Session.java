@@ -173,7 +173,7 @@ final class Session {
             }
             check(answer);
             try {
-                confirm(answer.getHandle(), detach.getTtlMs(), began);
+                confirm(answer, detach.getTtlMs(), began);
             } catch (LeaseholdException e) {
                 fail(e);
                 throw e;
@@ -193,7 +193,7 @@ final class Session {
             answer = exchange(Request.newBuilder().setDetach(detach).setAfter(LAST_COMMIT.get()));
             noteCommit(answer.getPublishedBy());
             if (answer.getError().getKind().equals("unknown")) check(answer);
-            if (answer.hasHandle()) confirm(answer.getHandle(), detach.getTtlMs(), began);
+            if (answer.hasHandle()) confirm(answer, detach.getTtlMs(), began);
         } catch (RolledBack e) {
             close(State.ROLLED_BACK, e);
             throw e;
@@ -211,11 +211,11 @@ final class Session {
         return check(answer).getHandle();
     }
 
-    /** Starts the ttl again if half of it may have gone, or all of the longest hold. */
-    private void confirm(String handle, int ttlMs, Moment began) {
-        if (began.plus(ttlMs / 2).leftMs() > 0 && !link.hasUsedMaxHold()) return;
+    /** Starts the ttl again if half of the hold's time may have gone. */
+    private void confirm(Response answer, int ttlMs, Moment began) {
+        if (began.plus(answer.getLeftMs() / 2).leftMs() > 0) return;
         try {
-            unlocked(() -> link.pool.extend(handle, ttlMs));
+            unlocked(() -> link.pool.extend(answer.getHandle(), ttlMs));
         } catch (AlreadyCommitted | HandleReplaced e) {
             // Somebody has found it, or had its handle beforehand.
         }
