@@ -9,10 +9,11 @@
 
 type AnyFunction = (...args: never[]) => unknown;
 
+const BLOCK = "leasehold block";
 let blocks = 0;
 
 export class Block {
-  readonly #name = `leasehold block ${++blocks}`;
+  readonly #name = `${BLOCK} ${++blocks}`;
   #work: AnyFunction | undefined;
 
   run<A, T>(work: (argument: A) => Promise<T> | T, argument: A): Promise<T> {
@@ -23,17 +24,19 @@ export class Block {
 
   /** Whether the work has called `method`, which is running. Other blocks may have the same work. */
   hasCalled(method: AnyFunction): boolean {
-    const [caller, next] = framesBelow(method);
-    const isBlock = (frame?: NodeJS.CallSite) => frame?.getFunctionName() === this.#name;
+    const [caller, ...rest] = framesBelow(method);
     // An asynchronous frame only waits for the call.
-    return !!this.#work && !caller?.isAsync() && isBlock(next) && isBlock(framesBelow(this.#work)[0]);
+    if (!this.#work || caller?.isAsync() || framesBelow(this.#work).length !== rest.length) return false;
+    // Frames of the event loop come before those that wait.
+    const owner = rest.find((frame) => frame.isAsync() || frame.getFunctionName()?.startsWith(BLOCK));
+    return owner?.getFunctionName() === this.#name;
   }
 }
 
-/** The two that called or await `running`. There are none unless it is on the stack. */
+/** Those that have called or await `running`. There are none unless it is on the stack. */
 function framesBelow(running: AnyFunction): NodeJS.CallSite[] {
   const { stackTraceLimit, prepareStackTrace } = Error as { stackTraceLimit: number; prepareStackTrace: unknown };
-  Object.assign(Error, { stackTraceLimit: 2, prepareStackTrace: (_: unknown, frames: unknown) => frames });
+  Object.assign(Error, { stackTraceLimit: Infinity, prepareStackTrace: (_: unknown, frames: unknown) => frames });
   try {
     const trace: { stack?: unknown } = {};
     Error.captureStackTrace(trace, running);
