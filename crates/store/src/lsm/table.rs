@@ -496,3 +496,37 @@ impl Drop for TableWriter {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A new table's footer is summed as it is read back, so a byte that has flipped by then passes that check.
+    #[test]
+    fn a_table_of_contents_that_cannot_be_parsed_is_damage() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = path(folder.path(), 1);
+        let mut writer = Writer::new(path.clone(), 1, 0).unwrap();
+        writer.write(InternalValue::from_components("seat", "ann", 1, ValueType::Value)).unwrap();
+        writer.finish().unwrap();
+        let sound = std::fs::read(&path).unwrap();
+        let open = |file: &[u8]| {
+            std::fs::write(&path, file).unwrap();
+            let (bytes, footer_sum) = measure(&path).unwrap();
+            let (summary, caches) = (Summary { bytes, footer_sum, ..Summary::default() }, Caches::new(1 << 20).into());
+            let (id, path, opened, is_suspect, is_due, has_foreign_rows) =
+                (1, path.clone(), OnceLock::new(), false.into(), false.into(), false.into());
+            let table = Table { summary, path, caches, id, opened, is_suspect, is_due, has_foreign_rows };
+            (table.open().map(drop), table.is_suspect())
+        };
+        assert!(matches!(open(&sound), (Ok(()), false)));
+        let [contents, trailer] = [b"TOC!", b"SFA!"].map(|mark| sound.windows(4).rposition(|it| it == mark).unwrap());
+        // The trailer's mark is followed by its version and the kind of its checksum.
+        for at in [contents, trailer, trailer + 4, trailer + 5] {
+            let mut flipped = sound.clone();
+            flipped[at] ^= 0x10;
+            let opened = open(&flipped);
+            assert!(matches!(opened, (Err(StoreError::Damaged(_)), true)), "{at}: {opened:?}");
+        }
+    }
+}
