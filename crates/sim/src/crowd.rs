@@ -230,6 +230,11 @@ impl Crowd {
         self.world.dials()
     }
 
+    /// How often leaders have asked their followers what has arrived, so far.
+    pub fn empty_appends(&self) -> u64 {
+        self.world.empty_appends()
+    }
+
     /// Orders the next split, and returns how many shards have been born before it.
     pub fn split(&mut self) -> u32 {
         let (born, leader) = (self.world.newest_map().layout, self.world.leader(META).expect("nothing has failed"));

@@ -49,6 +49,10 @@ impl World {
         self.links.connections.len()
     }
 
+    pub fn empty_appends(&self) -> u64 {
+        self.links.empty_appends
+    }
+
     /// Only the node's admission control sees this wait.
     pub fn let_calls_wait(&mut self, node: NodeId, wait: Micros) {
         self.server(node).call_wait = wait;

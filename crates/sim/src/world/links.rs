@@ -74,6 +74,7 @@ pub(super) struct Links {
     held: Vec<Packet>,
     filters: Vec<Filter>,
     caught: Vec<Packet>,
+    pub empty_appends: u64,
 }
 
 impl World {
@@ -81,6 +82,9 @@ impl World {
         let (size, limit) = message.size();
         assert!(size.is_within(limit), "{from} sends {to} a message that its receiver would refuse");
         self.check_format(&message);
+        if let Message::Peer(message) = &message {
+            self.links.empty_appends += message.empty_appends() as u64;
+        }
         let packet = Box::new(Packet { from, to, lane, message });
         let leaves = self.pass(from, &packet, self.now).max(self.pass_congestion(&packet)).max(self.round_ends(from));
         let ([first, copy], in_time) = self.net.arrivals(&mut self.rng, leaves, (from, to, lane));
