@@ -127,6 +127,8 @@ struct Promise {
     ask_at: LeaseTime,
     /// The highest read that waits for it.
     above: Timestamp,
+    /// The highest that the primary's present leader has been asked for.
+    asked: Timestamp,
     /// From then on it is asked for in every way.
     overdue: LeaseTime,
 }
@@ -139,7 +141,7 @@ impl Promise {
 
 impl Guest {
     fn new(txn: Txn) -> Guest {
-        let promise = Promise { ask_at: NEVER, above: Timestamp::NONE, overdue: NEVER };
+        let promise = Promise { ask_at: NEVER, above: Timestamp::NONE, asked: Timestamp::NONE, overdue: NEVER };
         Guest {
             txn,
             is_watched: false,
@@ -213,8 +215,16 @@ impl Guest {
     }
 
     fn is_question_in_line(&self, now: LeaseTime, lagging: &[GroupId]) -> bool {
-        let is_awaited = self.is_unanswered && self.asked_at.is_some_and(|at| now < at + MOST_LAG_MS);
-        is_awaited && lagging.binary_search(&self.txn.primary).is_ok()
+        self.is_in_line(self.asked_at.filter(|_| self.is_unanswered), now, lagging)
+    }
+
+    fn is_promise_in_line(&self, now: LeaseTime, lagging: &[GroupId]) -> bool {
+        let Promise { ask_at, asked, overdue, .. } = self.promise;
+        self.is_in_line((ask_at != NEVER && asked != Timestamp::NONE).then_some(overdue), now, lagging)
+    }
+
+    fn is_in_line(&self, since: Option<LeaseTime>, now: LeaseTime, lagging: &[GroupId]) -> bool {
+        since.is_some_and(|at| now < at.saturating_add(MOST_LAG_MS)) && lagging.binary_search(&self.txn.primary).is_ok()
     }
 
     /// Takes word, as of `then`, that its lease lasts until `end`. Nothing else puts a question off. Returns whether this has.
@@ -392,7 +402,7 @@ impl Questions {
     pub fn need_promise(&mut self, now: LeaseTime, holder: &TxnState, at: Timestamp) {
         // An intent's verdict is about to come. An implicit prepare's may be a whole payment away.
         let due = now + if holder.min_commit == Timestamp::NONE { 0 } else { READERS_PATIENCE_MS };
-        self.edit(now, holder.txn, |Guest { promise: Promise { ask_at, above, overdue }, .. }| {
+        self.edit(now, holder.txn, |Guest { promise: Promise { ask_at, above, overdue, .. }, .. }| {
             if *above <= holder.commits_above {
                 *overdue = due + REPEAT_PROMISE_MS;
             }
@@ -439,9 +449,11 @@ impl Questions {
 
     pub fn give_errands(&mut self, cx: &Context, ticket: Ticket) -> Vec<Output> {
         let is_needed = |txn| {
-            self.guests
-                .get(&txn)
-                .is_some_and(|it| it.needs_courier(cx.now) && !it.is_question_in_line(cx.now, cx.lagging))
+            self.guests.get(&txn).is_some_and(|it| {
+                it.needs_courier(cx.now)
+                    && !it.is_question_in_line(cx.now, cx.lagging)
+                    && !it.is_promise_in_line(cx.now, cx.lagging)
+            })
         };
         self.errands.give(cx.now, cx.map.shards.len(), ticket, is_needed)
     }
@@ -454,8 +466,11 @@ impl Questions {
     /// A new leader knows of no earlier question. It has leases to see to, so a crowd of holds waits for its turns.
     pub fn leader_changed(&mut self, primary: GroupId) {
         let is_crowded = round_ms(self.guests.len()) > 2 * SLOW_MS;
-        let asked = self.guests.values_mut().filter(|it| it.txn.primary == primary && it.route.is_some());
-        for guest in asked.filter(|guest| !(is_crowded && guest.is_idle_hold())) {
+        for guest in self.guests.values_mut().filter(|it| it.txn.primary == primary) {
+            guest.promise.asked = Timestamp::NONE;
+            if guest.route.is_none() || is_crowded && guest.is_idle_hold() {
+                continue;
+            }
             if guest.is_wanted || guest.route != Some(Route::Leader) {
                 guest.route = Some(Route::EveryWay);
             }
@@ -571,13 +586,17 @@ impl Questions {
                 self.errands.ask_primary(now, txn, Reason::Unwanted, std::iter::empty());
             }
         }
-        if let Promise { ask_at, above, overdue } = guest.promise
+        if let Promise { ask_at, above, asked, overdue } = guest.promise
             && ask_at <= now
         {
             let holder = holder.filter(|holder| holder.commits_above < above);
-            let route = if now >= overdue { Route::EveryWay } else { Route::Leader };
+            let is_in_line = guest.is_promise_in_line(now, lagging);
+            let route = if now >= overdue && !is_in_line { Route::EveryWay } else { Route::Leader };
             let need = holder.map(|holder| Need::Promise { above, demote: holder.deserves_demotion(now) });
-            need.into_iter().for_each(|need| asks.entry((txn.primary, route)).or_default().push((id, need)));
+            if let Some(need) = need.filter(|_| !is_in_line || above > asked) {
+                asks.entry((txn.primary, route)).or_default().push((id, need));
+                guest.promise.asked = above;
+            }
             guest.promise.ask_at = need.map_or(NEVER, |_| now + REPEAT_PROMISE_MS);
             if need.is_some() && guest.is_cut_off(now) {
                 let readers = (now >= guest.list_readers_at).then(|| parked.readers_of(id));

@@ -45,6 +45,23 @@ fn a_new_leader_is_asked_at_once_however_far_behind_it_is() {
 }
 
 #[test]
+fn a_promise_is_not_asked_for_again_while_the_question_is_in_line() {
+    let mut rig = Rig::new();
+    let write = Mutation { ttl: None, key: SEAT, value: Some("ann".into()), delta: None, held: false };
+    rig.prewrite(txn(1, 1), vec![write]);
+    rig.advance(10);
+    rig.send(2, Request::Get(Get { at: rig.timestamp(), keys: vec![SEAT] }));
+    rig.lagging = vec![1];
+    let promises = |outputs: &[Output]| asked(outputs).iter().filter(|it| matches!(it.2, Need::Promise { .. })).count();
+    let outputs = rig.advance(1_500);
+    assert_eq!((promises(&outputs), errands(&outputs)), (1, 0));
+    rig.shard.leader_changed(1);
+    assert_eq!(promises(&rig.advance(300)), 1, "a new leader has not been asked");
+    rig.lagging.clear();
+    assert_eq!(promises(&rig.advance(300)), 3);
+}
+
+#[test]
 fn a_round_of_repeats_is_about_one_message_for_each_primary() {
     let (mut rig, primaries) = (Rig::new(), 300);
     rig.map = ClusterMap::new(1, vec![("a:1".to_string(), String::new())], primaries + 1, 1, 600_000).unwrap();
