@@ -24,6 +24,7 @@ mod abandon;
 mod admission;
 mod answering;
 mod calls;
+mod carried;
 mod config;
 mod exec;
 mod greetings;
@@ -64,6 +65,7 @@ pub use invitation::Expected;
 pub use leasehold_machine::disk::Disk;
 pub use output::{Event, Outputs};
 pub use reactors::{Mail, reactor_for};
+pub use transport::Payload;
 pub use transport::message::PeerMessage;
 pub use upgrade::recorded_peers;
 

@@ -7,6 +7,7 @@
 //! A large cluster has no budget at all, since broadcasts make each node a peer of every other.
 
 use super::Node;
+use super::carried::{Carried, has_values};
 use super::greetings::CONTACT_LIFE;
 use super::io::{Helpers, Io};
 use super::transport::message::{Leadership, Part, Work};
@@ -37,6 +38,7 @@ const LAG_REVIEW: u64 = 100 * MS;
 #[derive(Default)]
 pub(super) struct Routing {
     pub between_leaders: Vec<Letter>,
+    pub carried: Carried,
     /// See [`leasehold_machine::contract::Context::lagging`].
     pub lagging: Vec<GroupId>,
     next_review: u64,
@@ -61,9 +63,9 @@ impl Routing {
 
 pub(super) struct Letter {
     from: GroupId,
-    to: GroupId,
-    route: Route,
-    work: Work,
+    pub to: GroupId,
+    pub route: Route,
+    pub work: Work,
 }
 
 impl Io {
@@ -72,8 +74,14 @@ impl Io {
     }
 
     pub fn send_to_group(&mut self, sender: Leadership, to: GroupId, route: Route, message: GroupMessage) {
+        let carries = matches!(&message, GroupMessage::Answer { txns, .. } if txns.iter().any(|it| has_values(&it.1)));
         let letter = Letter { from: sender.group, to, route, work: Work::Message(sender, message) };
-        let is_between_shards = letter.from != META && to != META;
+        if carries { self.routing.carried.unsent.push(letter) } else { self.post(letter) }
+    }
+
+    pub fn post(&mut self, letter: Letter) {
+        let Letter { from, to, route, .. } = letter;
+        let is_between_shards = from != META && to != META;
         if is_between_shards
             && (self.is_one_of_many()
                 || route > Route::Leader && !self.routing.may_broadcast(self.now, to, self.tuning.broadcasts_per_sec))
@@ -103,6 +111,7 @@ impl Io {
 
 impl Node {
     pub(super) fn route_between_shards(&mut self) {
+        self.send_carried();
         for letter in std::mem::take(&mut self.io.routing.between_leaders) {
             let leader = self.leader_of(letter.to).map(|leader| (leader, self.third_leader(leader)));
             let Some((leader, third)) = leader.filter(|&(leader, third)| !self.has_lost_touch(leader, third)) else {
@@ -118,6 +127,7 @@ impl Node {
     /// Called with every heartbeat. A delay that neither node accounts for is the link's, and another way may be quicker.
     /// So may a silence be. A slow link counts as down only after a second, which a handoff cannot spare.
     pub(super) fn review_lags(&mut self) {
+        self.io.routing.carried.forget_arrived(self.io.now, &self.io.transport);
         let Io { id, now, map, transport, admission, routing, .. } = &self.io;
         if *now < routing.next_review || !self.replicas.values().any(|it| it.raft.is_leader()) {
             return;

@@ -6,7 +6,7 @@ use crate::check::Violation;
 use crate::net::Host;
 use crate::time::{MS, Micros, SECOND};
 use crate::trouble::Trouble;
-use crate::world::{Fault, Happening, Setup, Sickness, TxnIndex, World};
+use crate::world::{Damage, Fault, Happening, Setup, Sickness, TxnIndex, World};
 use leasehold_coordinator::{Answer, Error, Op, Options};
 use leasehold_node::Event;
 use leasehold_proto::{Command, Cut, Expect, Key, META, NodeId, Request, Role, Value};
@@ -184,6 +184,18 @@ impl Crowd {
 
     pub fn power_off_follower(&mut self) {
         self.world.inflict(&Fault::Crash { node: self.follower(), power: true, damage: None });
+    }
+
+    /// Each message to it takes longer by a time between the two.
+    pub fn delay_follower(&mut self, least_ms: u64, most_ms: u64) {
+        self.world.delay_messages_to(Host::Node(self.follower()), least_ms * MS, most_ms * MS);
+    }
+
+    /// It comes back with an empty disk, and so needs snapshots.
+    pub fn empty_follower(&mut self) {
+        let crash = Fault::Crash { node: self.follower(), power: true, damage: Some(Damage::Empty) };
+        self.world.inflict(&crash);
+        self.world.relieve(&crash);
     }
 
     pub fn restart_follower(&mut self) {

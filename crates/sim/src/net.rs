@@ -90,6 +90,8 @@ pub struct Net {
     pub delays: FxHashMap<Host, Micros>,
     /// So does what the first of each pair sends to the second.
     pub detours: FxHashMap<(Host, Host), Micros>,
+    /// What these hosts are sent takes longer by a time between the two.
+    pub jitters: FxHashMap<Host, (Micros, Micros)>,
     /// The least and the greatest one-way latency.
     pub latency: (Micros, Micros),
     pub noise: Noise,
@@ -100,8 +102,8 @@ pub struct Net {
 
 impl Net {
     pub fn new(latency: (Micros, Micros), regions: Regions) -> Net {
-        let (delays, detours, noise, cuts, last_arrival) = Default::default();
-        Net { regions, delays, detours, latency, noise, cuts, last_arrival }
+        let (delays, detours, jitters, noise, cuts, last_arrival) = Default::default();
+        Net { regions, delays, detours, jitters, latency, noise, cuts, last_arrival }
     }
 
     /// The arrival times of a message that is sent now and of its copy, and whether either comes in time.
@@ -114,6 +116,7 @@ impl Net {
         let last = self.last_arrival.entry(link).or_default();
         let now = now + self.delays.get(&link.0).unwrap_or(&0) + self.regions.one_way(link.0, link.1);
         let now = now + self.detours.get(&(link.0, link.1)).unwrap_or(&0);
+        let now = now + self.jitters.get(&link.1).map_or(0, |&(least, most)| rng.random_range(least..=most));
         *last = (now + rng.random_range(self.latency.0..=self.latency.1)).max(*last);
         let (due, noise) = (*last, self.noise);
         if noise == Noise::default() {

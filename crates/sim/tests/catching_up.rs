@@ -41,3 +41,61 @@ fn a_follower_is_not_asked_what_has_arrived_while_entries_flow() {
     assert!(crowd.run(2_000, 2_000, 100).committed > 3_500);
     assert_eq!(crowd.empty_appends() - before, 0);
 }
+
+/// The seconds until the follower has all but the latest entries. Nobody may be refused, and nothing sent twice.
+fn seconds_to_catch_up(mut crowd: Crowd, per_sec: u64, bytes: usize) -> u64 {
+    let (mut slowest_ms, mut refused) = (0, 0);
+    let seconds = (1..40).find(|_| {
+        let figures = crowd.run(1_000, per_sec, bytes);
+        (slowest_ms, refused) = (slowest_ms.max(figures.slowest_ms), refused + figures.refused);
+        crowd.follower_lacks() < 100
+    });
+    assert!(refused == 0 && slowest_ms < 1_500, "{refused} were refused, and one took {slowest_ms} ms");
+    assert_eq!(crowd.violations(), []);
+    seconds.expect("it stays behind")
+}
+
+/// It has missed 100 MB, which is a second of the leaders' throttles.
+#[test]
+fn jitter_does_not_hold_a_node_back() {
+    let seconds = [(0, 0), (60, 100), (0, 60), (0, 100)].map(|(least, most)| {
+        let mut crowd = Crowd::on_three_nodes(1, 8, 6, AMPLE);
+        crowd.power_off_follower();
+        crowd.run(2_000, 1_000, 50_000);
+        crowd.delay_follower(least, most);
+        crowd.restart_follower();
+        seconds_to_catch_up(crowd, 50, 50_000)
+    });
+    assert!(seconds.iter().sum::<u64>() <= 18, "{seconds:?}");
+}
+
+#[test]
+fn a_snapshot_on_a_narrow_link_has_no_chunk_twice() {
+    let mut crowd = Crowd::new(1, 8, AMPLE);
+    crowd.run(1_000, 100, 20_000);
+    crowd.limit_follower(Capacity { bytes: 500_000, ..AMPLE });
+    crowd.empty_follower();
+    assert!(seconds_to_catch_up(crowd, 2, 100) <= 12);
+}
+
+/// Each transaction's primary carries a value for another shard. Until the node leads again, the others' links have no room for all that
+/// they log.
+#[test]
+fn a_node_that_returns_gets_one_shard_after_another() {
+    let mut crowd = Crowd::on_three_nodes(1, 8, 6, Capacity { bytes: 7_500_000, ..AMPLE });
+    crowd.has_accounts = true;
+    crowd.power_off_follower();
+    crowd.run(1_000, 0, 0);
+    crowd.run(8_000, 200, 10_000);
+    crowd.restart_follower();
+    assert!(seconds_to_catch_up(crowd, 200, 10_000) <= 6);
+}
+
+/// Verdicts are late, so shards ask their primaries again and again.
+#[test]
+fn carried_values_go_once_on_links_that_are_overloaded() {
+    let mut crowd = Crowd::on_three_nodes(1, 8, 6, Capacity { bytes: 1_000_000, ..AMPLE });
+    crowd.has_accounts = true;
+    assert!(crowd.run(10_000, 150, 5_000).slowest_ms > 3_000, "nothing is late");
+    assert_eq!(crowd.violations(), []);
+}

@@ -3,8 +3,8 @@
 //! Invariant: catching up costs a serving node's loop a small part of each round.
 //!
 //! The disk reads each batch on another thread, one ahead of its use. The log may change meanwhile, so a batch counts
-//! only if its terms are still the log's. A leader sends a follower as many entries as it logs anew, and more only
-//! within the transport's window for that peer and under the throttle of the snapshots. So the follower gains at any load that
+//! only if its terms are still the log's. They go within the transport's window for that peer, and those beyond
+//! as many as the leader logs anew also under the throttle of the snapshots. So the follower gains at any load that
 //! leaves the link some room. One that is needed for a majority is not held back, and entries that are still cached are not
 //! throttled. But a follower gets one message at a time.
 
@@ -83,8 +83,8 @@ pub(super) struct CatchUp {
     reader: Reader,
     /// Its next turn under the throttle.
     send_at: u64,
-    /// How many entries it lacked after the last message, and how many that had.
-    lacked: Option<(u64, u64)>,
+    /// How many entries it lacked after the last message.
+    lacked: Option<u64>,
 }
 
 impl Consensus {
@@ -116,9 +116,12 @@ impl Consensus {
             io.wake_at(catch_up.send_at, group);
             return Ok(());
         }
-        let has_lost_ground = catch_up.lacked.is_some_and(|(lacked, count)| last + 1 - from >= lacked + count);
-        let room = if is_spare { io.transport.room_for_backfill(io.now, to) } else { Some(MESSAGE_BYTES) };
-        let Some(room) = room.or(has_lost_ground.then_some(MESSAGE_BYTES)) else {
+        let room = if is_spare {
+            io.transport.room_for_backfill(io.now, to, group, last + 1 - from)
+        } else {
+            Some(MESSAGE_BYTES)
+        };
+        let Some(room) = room else {
             io.poll_soon(group);
             return Ok(());
         };
@@ -129,8 +132,8 @@ impl Consensus {
         let Some(entries) = entries else { return Ok(()) };
         let (count, bytes) = (entries.len() as u64, entries.iter().map(log::size).sum::<usize>());
         let lacks = last + 1 - (from + count);
-        let before = catch_up.lacked.replace((lacks, count));
-        let gained = before.map_or(count, |(lacked, _)| lacked.saturating_sub(lacks).min(count));
+        let before = catch_up.lacked.replace(lacks);
+        let gained = before.map_or(count, |lacked| lacked.saturating_sub(lacks).min(count));
         let weight = if throttled && io.health.strain(io.now).is_loaded() { UNDER_LOAD } else { 1 };
         let cost = weight * bytes as u64 * gained / count;
         catch_up.send_at = if throttled { io.throttle.charge(io.now, cost) } else { io.now };

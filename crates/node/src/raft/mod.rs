@@ -385,6 +385,7 @@ impl Consensus {
     /// Ends a round: persists, and moves to the outbox the messages that wait for no sync.
     pub fn finish_round(&mut self, io: &mut Io) {
         let (last_write, vote_write) = (self.persist(io), self.stable.vote_write());
+        self.note_appends();
         for message in self.raft.msgs.drain(..) {
             let Message { to, term, index, log_term, commit, reject, .. } = message;
             let log = LogEnd { term: log_term, index };

@@ -64,11 +64,19 @@ impl Stream {
         }
     }
 
+    /// A question is an empty chunk of this transfer, which the receiver does not know. Its refusal names the chunk's number.
+    fn questions(&self) -> u64 {
+        !self.transfer
+    }
+
     /// `may_end`: the receiver's old store is of no more use.
     fn send(&mut self, io: &mut Io, raft: &mut Consensus, to: NodeId, may_end: bool) -> Result<(), StoreError> {
         let throttled = !raft.is_needed_for_majority(io, to);
+        if let Some(number) = self.window.question(io.now) {
+            raft.send(to, Body::Chunk { transfer: self.questions(), number, chunk: Chunk::End });
+        }
         while !throttled || io.now >= self.send_at {
-            if throttled && io.transport.room_for_backfill(io.now, to).is_none() {
+            if throttled && io.transport.room_for_backfill(io.now, to, raft.group, u64::MAX).is_none() {
                 io.poll_soon(raft.group);
                 return Ok(());
             }
@@ -211,9 +219,15 @@ impl Sender {
         ack: ChunkAck,
     ) {
         let Some(rebuild) = self.rebuilds.get_mut(&from) else { return };
-        let Some(stream) = rebuild.stream.as_mut().filter(|stream| stream.transfer == transfer) else { return };
-        if ack == ChunkAck::Next {
-            stream.window.acknowledge(number, io.now);
+        let is_its = |stream: &&mut Stream| [stream.transfer, stream.questions()].contains(&transfer);
+        let Some(stream) = rebuild.stream.as_mut().filter(is_its) else { return };
+        if transfer == stream.questions() {
+            stream.window.answered(number);
+            io.transport.bulk_arrived(io.now, from, number);
+        } else if ack == ChunkAck::Next {
+            if let Some(sent_at) = stream.window.acknowledge(number, io.now) {
+                io.transport.bulk_arrived(io.now, from, sent_at);
+            }
         } else if stream.window.holds(number) {
             io.traffic.snapshots_sent += u64::from(ack == ChunkAck::Done);
             raft.snapshot_ended(from, (ack == ChunkAck::Done).then_some(stream.index));

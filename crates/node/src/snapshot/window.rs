@@ -1,10 +1,10 @@
 //! The chunks of a snapshot that have not been acknowledged.
 //!
-//! Invariant: they are bounded in number and in bytes, and each is sent until the receiver has it.
+//! Invariant: they are bounded in number and in bytes, and one is sent again only once the receiver has answered a later message.
 //!
-//! The receiver takes chunks in order only, and answers each with the number of the last that it took. When nothing
-//! has been acknowledged for a while, the oldest chunk is sent again alone, and the rest once that has been. So a
-//! receiver that is slow, and has lost nothing, is not flooded with copies.
+//! The receiver takes chunks in order only, and answers each with the number of the last that it took. When nothing has been
+//! acknowledged for a while, a question follows the chunks. If its answer comes first, the oldest chunk is sent again alone, and
+//! the rest once that has been acknowledged.
 
 use crate::transport::encoded_size;
 use crate::transport::message::Chunk;
@@ -15,7 +15,8 @@ use std::collections::VecDeque;
 pub(super) const MAX_BYTES: usize = 4 << 20;
 const MAX_CHUNKS: usize = 256;
 
-const RESEND: u64 = 200 * MS;
+/// Before a question, and between two.
+const PATIENCE: u64 = 200 * MS;
 
 /// A receiver that answers copies for this long with less than it has acknowledged has begun again.
 const FORGETFUL: u64 = 1_000 * MS;
@@ -31,13 +32,15 @@ pub(super) struct Window {
     first: u64,
     chunks: VecDeque<(Chunk, usize)>,
     bytes: usize,
-    /// How many of them are on their way.
-    sent: usize,
+    /// When each of those left that are on their way.
+    sent: VecDeque<u64>,
     /// One chunk at a time, until the next is acknowledged.
     probing: bool,
-    resend_at: u64,
+    ask_at: u64,
+    /// A question is out, and no chunk may follow it.
+    is_asking: bool,
     progress_at: u64,
-    /// The last answer since the oldest chunk was sent named less than an earlier one.
+    /// The last answer since the last question named less than an earlier one.
     behind: bool,
 }
 
@@ -50,7 +53,7 @@ impl Window {
 
     /// Whether a new chunk would be the next to go.
     pub fn wants_more(&self) -> bool {
-        !self.probing && self.sent == self.chunks.len() && self.sent < MAX_CHUNKS && self.bytes < MAX_BYTES
+        !self.probing && self.sent.len() == self.chunks.len() && self.sent.len() < MAX_CHUNKS && self.bytes < MAX_BYTES
     }
 
     pub fn push(&mut self, chunk: Chunk) {
@@ -62,15 +65,28 @@ impl Window {
 
     /// The chunk to send now, with its number and size.
     pub fn next(&mut self, now: u64) -> Option<(u64, Chunk, usize)> {
-        if self.sent > 0 && now >= self.resend_at {
-            (self.sent, self.probing, self.behind) = (0, true, false);
+        let at = self.sent.len();
+        let (chunk, bytes) = self.chunks.get(at).filter(|_| at == 0 || !self.probing && !self.is_asking)?;
+        if at == 0 {
+            self.ask_at = now + PATIENCE;
         }
-        let (chunk, bytes) = self.chunks.get(self.sent).filter(|_| self.sent == 0 || !self.probing)?;
-        if self.sent == 0 {
-            self.resend_at = now + RESEND;
+        self.sent.push_back(now);
+        Some((self.first + at as u64, chunk.clone(), *bytes))
+    }
+
+    /// The number of the question to send now, if one is due. It is when the last chunk left.
+    pub fn question(&mut self, now: u64) -> Option<u64> {
+        let last = *self.sent.back().filter(|_| now >= self.ask_at)?;
+        (self.ask_at, self.is_asking, self.behind) = (now + PATIENCE, true, false);
+        Some(last)
+    }
+
+    /// The receiver has answered that question, so it has dropped or missed what it has not acknowledged.
+    pub fn answered(&mut self, question: u64) {
+        if self.is_asking && self.sent.back() == Some(&question) {
+            self.sent.clear();
+            (self.is_asking, self.probing) = (false, true);
         }
-        self.sent += 1;
-        Some((self.first + self.sent as u64 - 1, chunk.clone(), *bytes))
     }
 
     /// Whether `number` is that of a chunk in the window.
@@ -78,15 +94,14 @@ impl Window {
         (self.first..self.first + self.chunks.len() as u64).contains(&number)
     }
 
-    /// The receiver has taken every chunk up to `number`.
-    pub fn acknowledge(&mut self, number: u64, now: u64) {
+    /// The receiver has taken every chunk up to `number`. Returns when the last of them left, if that is news.
+    pub fn acknowledge(&mut self, number: u64, now: u64) -> Option<u64> {
         self.behind = number < self.first.saturating_sub(1);
-        if self.holds(number) {
-            let count = (number - self.first) as usize + 1;
-            self.bytes -= self.chunks.drain(..count).map(|(_, bytes)| bytes).sum::<usize>();
-            (self.first, self.sent, self.probing) = (number + 1, self.sent.saturating_sub(count), false);
-            (self.progress_at, self.resend_at) = (now, now + RESEND);
-        }
+        let count = self.holds(number).then(|| (number - self.first) as usize + 1)?;
+        self.bytes -= self.chunks.drain(..count).map(|(_, bytes)| bytes).sum::<usize>();
+        (self.first, self.probing, self.is_asking) = (number + 1, false, false);
+        (self.progress_at, self.ask_at) = (now, now + PATIENCE);
+        self.sent.drain(..count.min(self.sent.len())).next_back()
     }
 
     pub fn is_stuck(&self, now: u64) -> bool {
@@ -95,7 +110,7 @@ impl Window {
 
     /// A late copy of the first chunk can begin a transfer again at a receiver that has given it up.
     pub fn is_forgotten(&self, now: u64) -> bool {
-        self.behind && now >= self.resend_at && now >= self.progress_at + FORGETFUL
+        self.behind && now >= self.ask_at && now >= self.progress_at + FORGETFUL
     }
 }
 
@@ -112,6 +127,12 @@ mod tests {
             Some(window.next(now)?.0)
         };
         std::iter::from_fn(next).collect()
+    }
+
+    /// Those that go once a question that is due has been answered.
+    fn repeat(window: &mut Window, now: u64) -> Vec<u64> {
+        window.question(now).into_iter().for_each(|question| window.answered(question));
+        send(window, now, 1 << 20)
     }
 
     fn begun() -> Window {
@@ -132,14 +153,27 @@ mod tests {
     }
 
     #[test]
+    fn a_chunk_that_is_late_is_not_sent_again_and_many_answers_bring_one_copy() {
+        let mut window = begun();
+        send(&mut window, MS, 1 << 20);
+        let questions = [2, 4, 6].map(|rounds| window.question(rounds * PATIENCE).expect("it is due"));
+        assert!(send(&mut window, 6 * PATIENCE, 1 << 20).is_empty());
+        let copies = questions.map(|question| {
+            window.answered(question);
+            send(&mut window, 7 * PATIENCE, 1 << 20)
+        });
+        assert_eq!(copies.concat(), [1]);
+    }
+
+    #[test]
     fn after_a_loss_one_chunk_probes_and_the_rest_follow_its_answer() {
         let mut window = begun();
         send(&mut window, 0, 1 << 20);
         window.acknowledge(1, 0);
-        assert_eq!(send(&mut window, RESEND, 1 << 20), [2]);
-        assert_eq!(send(&mut window, 2 * RESEND, 1 << 20), [2]);
-        window.acknowledge(2, 2 * RESEND);
-        assert_eq!(send(&mut window, 2 * RESEND, 1 << 20), [3, 4, 5, 6]);
+        assert_eq!(repeat(&mut window, PATIENCE), [2]);
+        assert_eq!(repeat(&mut window, 2 * PATIENCE), [2]);
+        window.acknowledge(2, 2 * PATIENCE);
+        assert_eq!(send(&mut window, 2 * PATIENCE, 1 << 20), [3, 4, 5, 6]);
     }
 
     #[test]
@@ -149,9 +183,9 @@ mod tests {
             send(&mut window, 0, 1 << 20);
             window.acknowledge(3, 0);
             (0..20).any(|round| {
-                send(&mut window, round * RESEND, 1 << 20);
-                answer(round).into_iter().for_each(|number| window.acknowledge(number, round * RESEND));
-                window.is_forgotten((round + 1) * RESEND)
+                repeat(&mut window, round * PATIENCE);
+                answer(round).into_iter().for_each(|number| _ = window.acknowledge(number, round * PATIENCE));
+                window.is_forgotten((round + 1) * PATIENCE)
             })
         };
         assert!(answering(|_| Some(0)));

@@ -199,9 +199,9 @@ impl Links {
         self.links.get(&peer).map_or(0, |link| link.last_round_trip)
     }
 
-    /// When the newest messages left that the peer has echoed: as work, and on the other lanes.
-    pub fn echoed(&self, peer: NodeId) -> [u64; 2] {
-        self.links.get(&peer).map_or([0; 2], |link| [link.echoed.work, link.echoed.other])
+    /// When the newest work left that the peer has echoed.
+    pub fn echoed_work(&self, peer: NodeId) -> u64 {
+        self.links.get(&peer).map_or(0, |link| link.echoed.work)
     }
 
     pub fn lag_of(&self, now: u64, peer: NodeId) -> u64 {

@@ -48,6 +48,8 @@ pub enum Promise {
     Feed,
     /// A published row lives as long as its hold has the key, and `find_hold` is exact.
     Published,
+    /// Nothing that may be large is sent again while it is on its way.
+    NothingTwice,
     NoPanic,
 }
 
@@ -65,6 +67,7 @@ impl fmt::Display for Promise {
             Promise::Service => "service",
             Promise::Feed => "feed",
             Promise::Published => "published rows",
+            Promise::NothingTwice => "nothing twice",
             Promise::NoPanic => "panic",
         })
     }

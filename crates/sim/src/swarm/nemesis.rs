@@ -203,6 +203,9 @@ impl Run {
                 self.cut(host, peer.map(Host::Node))
             }
             NodeFault::Sick if group == META && self.mix.overlapping && power => return self.starve_oracle(&replicas),
+            NodeFault::Sick if self.mix.overlapping && lasting % 5 == 0 => {
+                return self.return_over_narrow_link(node, &replicas);
+            }
             NodeFault::Sick => {
                 use Sickness::*;
                 let kinds =
@@ -241,6 +244,17 @@ impl Run {
         let (power, lasting) = (self.world.rng.random(), 2 * SECOND + self.within(4 * SECOND));
         self.strike(Fault::Crash { node: away, power, damage: None }, lasting);
         self.strike(Fault::Sick(slow, Sickness::SlowProcessor), lasting);
+    }
+
+    /// A peer is away for a while, and `node` has a narrow link from when it returns.
+    fn return_over_narrow_link(&mut self, node: NodeId, replicas: &[NodeId]) {
+        let Some(&peer) = replicas.iter().find(|&&it| it != node && self.world.status(it).is_some()) else { return };
+        let (away, lasting, bytes) = (self.within(4 * SECOND), self.within(6 * SECOND), 16_000 << self.within(4));
+        let narrow = Sickness::Congested { bytes, foreign: 0, until: self.world.now + away + lasting };
+        self.strike(Fault::Crash { node: peer, power: false, damage: None }, away);
+        self.pending += 1;
+        self.cues.push(self.world.now + away, Cue::Strike(Fault::Sick(node, narrow), lasting));
+        self.world.findings.tally.count("fault: return over a narrow link");
     }
 
     fn estrange(&mut self, replicas: &[NodeId]) {

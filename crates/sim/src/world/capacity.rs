@@ -45,12 +45,16 @@ impl World {
         self.net.detours.extend([((one, other), by / 2), ((other, one), by / 2)]);
     }
 
+    pub fn delay_messages_to(&mut self, host: Host, least: Micros, most: Micros) {
+        self.net.jitters.insert(host, (least, most));
+    }
+
     pub fn dials(&self) -> usize {
         self.links.connections.len()
     }
 
     pub fn empty_appends(&self) -> u64 {
-        self.links.empty_appends
+        self.repeats.empty_appends
     }
 
     /// Only the node's admission control sees this wait.

@@ -239,6 +239,7 @@ impl World {
         (server.life, server.powered, server.syncing, server.synced) = (server.life + 1, !power, false, None);
         server.process.inbox.clear();
         server.io_thread.crash();
+        self.nodes().for_each(|peer| self.repeats.broken(node, peer, self.now));
         self.stop_machine(node, power, damage);
         for connection in std::mem::take(&mut self.server(node).clients).into_iter().filter(|_| !power) {
             self.hang_up(connection, on_app);

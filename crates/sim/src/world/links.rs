@@ -2,7 +2,7 @@
 
 use super::capacity::Interface;
 use super::{Event, World};
-use crate::net::{Cut, Host};
+use crate::net::{Cut, Host, Noise};
 use crate::time::{MS, Micros};
 use crate::trouble::{Spell, Trouble};
 use leasehold_node::PeerMessage;
@@ -74,7 +74,6 @@ pub(super) struct Links {
     held: Vec<Packet>,
     filters: Vec<Filter>,
     caught: Vec<Packet>,
-    pub empty_appends: u64,
 }
 
 impl World {
@@ -82,12 +81,13 @@ impl World {
         let (size, limit) = message.size();
         assert!(size.is_within(limit), "{from} sends {to} a message that its receiver would refuse");
         self.check_format(&message);
-        if let Message::Peer(message) = &message {
-            self.links.empty_appends += message.empty_appends() as u64;
-        }
         let packet = Box::new(Packet { from, to, lane, message });
         let leaves = self.pass(from, &packet, self.now).max(self.pass_congestion(&packet)).max(self.round_ends(from));
         let ([first, copy], in_time) = self.net.arrivals(&mut self.rng, leaves, (from, to, lane));
+        self.judge_repeats(&packet);
+        if self.net.noise != Noise::default() {
+            self.repeats.disturbed(&packet, first.max(copy).unwrap_or(leaves));
+        }
         if !in_time {
             self.note_mishap(&packet);
         }
@@ -129,12 +129,14 @@ impl World {
     pub(super) fn arrive(&mut self, packet: Packet) {
         if let Some(copies) = self.links.filters.iter().find(|it| (it.picks)(&packet)).map(|it| it.copies) {
             self.note_packet("caught", &packet);
+            self.repeats.disturbed(&packet, self.now);
             self.links.caught.push(packet.clone());
             if !copies {
                 return self.note_mishap(&packet);
             }
         }
         if self.is_jammed(&packet) {
+            self.repeats.disturbed(&packet, self.now);
             return self.note_packet("jammed", &packet);
         }
         let Some(cut) = self.net.cut_on(packet.from, packet.to) else { return self.deliver(packet) };
@@ -144,6 +146,8 @@ impl World {
         }
         if cut == Cut::Hold {
             self.links.held.push(packet);
+        } else {
+            self.repeats.disturbed(&packet, self.now);
         }
     }
 
@@ -160,7 +164,7 @@ impl World {
         };
         // As in TCP, nothing overtakes its own connection's backlog.
         match self.links.turns.get(&(packet.from, packet.to, packet.lane)) {
-            _ if !listening => {}
+            _ if !listening => self.repeats.disturbed(&packet, self.now),
             _ if wait > 0 => self.queue.push(self.now + wait, Event::Read(Box::new(packet))),
             Some(&turn) if turn >= self.now => self.queue.push(turn, Event::Read(Box::new(packet))),
             _ => self.hand_to_process(packet),

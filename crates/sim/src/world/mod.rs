@@ -18,6 +18,7 @@ mod links;
 mod machine;
 mod processor;
 mod reactors;
+mod repeats;
 mod server;
 mod session;
 mod sickness;
@@ -199,6 +200,7 @@ pub struct World {
     queue: Queue<Event>,
     net: Net,
     links: links::Links,
+    repeats: repeats::Repeats,
     sick: sickness::Sick,
     servers: Vec<server::Server>,
     apps: Vec<app::App>,
@@ -234,6 +236,7 @@ impl World {
             net: Net::new(setup.latency, setup.regions),
             setup,
             links: links::Links::default(),
+            repeats: repeats::Repeats::default(),
             sick: sickness::Sick::default(),
             servers: Vec::new(),
             apps: Vec::new(),

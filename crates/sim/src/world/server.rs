@@ -224,6 +224,7 @@ impl World {
             match packet.message {
                 Message::Peer(message) => {
                     message.relayed().for_each(|(group, request)| self.history.note_request(now, group, request));
+                    self.repeats.read(now, &message);
                     node.peer(micros, message);
                 }
                 Message::PeerClosed(peer) => node.each(|reactor| reactor.peer_closed(micros, peer)),
