@@ -14,7 +14,7 @@ That is enough to answer a heartbeat as a replica without a leader does, and eac
 | Option | Result |
 |---|---|
 | Buffer heartbeats, and answer none | Not enough, by the code. A heartbeat buys one interval past the clock value that it echoes, so without answers a lease gains one interval |
-| Answer, and keep nothing | The coordinator's later heartbeats prove what was noted. But with a long lease the next comes after the new leader's grace |
+| Answer, and keep nothing | The coordinator's later heartbeats prove what was noted. But one of those must then reach a new leader within its grace of 1.5 s, just when the nodes are busiest |
 | Read the WAL sooner | It moves the limit, and a slow disk or a large lock table passes it again |
 | **Answer, and keep the last two of each coordinator** | Chosen. No format changes |
 

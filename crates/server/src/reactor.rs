@@ -146,11 +146,15 @@ impl Reactor {
     fn read_letters(&mut self, mailbox: &Mailbox) {
         mailbox.take(&mut self.inbox);
         let mut inbox = std::mem::take(&mut self.inbox);
+        self.take_early_notes(mailbox);
         for letter in inbox.drain(..) {
             let now = self.shared.clock.now();
             match letter {
                 Letter::Call(arrival) => self.node.arrive(now, arrival),
-                Letter::Mail(mail) => self.node.mail(now, mail),
+                Letter::Mail(mail) => {
+                    self.node.mail(now, mail);
+                    self.take_early_notes(mailbox);
+                }
                 Letter::Connection(connection) => _ = self.links.adopt(*connection),
                 Letter::ClientClosed(id) => self.node.closed(now, id),
                 // After the sockets, and so after what the peer sent before it died.
@@ -161,7 +165,10 @@ impl Reactor {
             }
         }
         self.inbox = inbox;
-        // All but the first reactor get their replicas by mail.
+    }
+
+    /// As soon as it has its replicas, which all but the first reactor get by mail. So they hear no peer before.
+    fn take_early_notes(&mut self, mailbox: &Mailbox) {
         if self.has_early_notes && (self.node.map().is_some() || self.shared.node().map().is_none()) {
             self.has_early_notes = false;
             let early = mailbox.early_notes().take();

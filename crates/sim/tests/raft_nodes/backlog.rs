@@ -1,5 +1,6 @@
 //! A leader with more calls than a round takes. Here each round lasts a millisecond.
 
+mod early_notes;
 mod heartbeats;
 mod turns;
 
