@@ -18,9 +18,14 @@ use crate::file;
 use crate::folder::FormatFile;
 use bytes::Bytes;
 use leasehold_machine::rows::StoreError;
+use std::collections::VecDeque;
 use std::fs;
 use std::ops::{Range, RangeInclusive};
 use std::path::Path;
+use std::thread::{Builder, Scope};
+
+/// The WAL is written past the page cache, so a start waits for the disk for about as long as it computes.
+const SEGMENTS_AHEAD: usize = 4;
 
 pub struct Found {
     pub index: Index,
@@ -121,6 +126,26 @@ fn find_node_record(folder: &Path, number: u64, last: &mut Option<Bytes>) -> Res
 
 /// `None` if there is no segment.
 fn read(folder: &Path) -> Result<Option<Log>> {
+    std::thread::scope(|scope| read_with(scope, folder))
+}
+
+/// The segments in order. The next few are read meanwhile, each by a thread if one can be had.
+fn read_ahead<'a>(
+    scope: &'a Scope<'a, '_>,
+    folder: &'a Path,
+    mut numbers: RangeInclusive<u64>,
+) -> impl Iterator<Item = Result<Contents>> {
+    let mut reading = VecDeque::new();
+    std::iter::from_fn(move || {
+        for number in numbers.by_ref().take(SEGMENTS_AHEAD - reading.len()) {
+            reading.push_back((number, Builder::new().spawn_scoped(scope, move || Contents::read(folder, number))));
+        }
+        let (number, thread) = reading.pop_front()?;
+        Some(thread.map_or_else(|_| Contents::read(folder, number), |it| it.join().expect("reading does not panic")))
+    })
+}
+
+fn read_with<'a>(scope: &'a Scope<'a, '_>, folder: &'a Path) -> Result<Option<Log>> {
     let numbers = segment::list(folder)?;
     let Some(&last) = numbers.last() else { return Ok(None) };
     let mut index = Index::default();
@@ -130,11 +155,14 @@ fn read(folder: &Path) -> Result<Option<Log>> {
     let needed = needed_segments(folder, &numbers)?;
     let recyclable = (0..*needed.start()).rev().take_while(|number| numbers.binary_search(number).is_ok());
     let mut files = recyclable.last().unwrap_or(*needed.start())..last + 1;
+    let mut whole = read_ahead(scope, folder, needed.clone());
     for number in *needed.start()..=last {
         // A spare that was next in turn may have had its first record damaged.
         let was_next =
             spares.is_empty() && written.as_ref().is_none_or(|(last, record)| Segment::is_full(last.bytes, record.end));
-        let contents = if needed.contains(&number) || was_next {
+        let contents = if let Some(contents) = whole.next() {
+            contents?
+        } else if was_next {
             Contents::read(folder, number)?
         } else if let Some(spare) = read_start_if_sound(folder, number)? {
             spare
