@@ -20,6 +20,8 @@ That is enough to answer a heartbeat as a replica without a leader does, and eac
 
 The answer needs no proof of the disk, since it renews nothing. A lease still counts from the heartbeat's arrival, so P4 and P6 stand.
 
+**What I got wrong.** A hello that came before the last segment had been read stayed unanswered, until its caller dialled again. The tester's script still lost one lease of 12.
+
 **What is left.** Heartbeats are not heard while the process is down, or before it has read one segment of 8 MiB. A machine that has booted has no lease clock, so its notes prove nothing until it hears a peer.
 
 **Tests.** `live_leases_outlast_a_start_in_which_only_heartbeats_are_answered_and_a_silent_one_does_not` on real processes, and `a_lease_counts_from_when_its_last_heartbeat_reached_a_starting_node`.

@@ -18,10 +18,10 @@ use tokio::time::sleep;
 
 const LEASE: Duration = Duration::from_secs(8);
 
-/// Whoever opens the WAL's first segment waits until this is dropped.
+/// Whoever opens that segment of the WAL waits until this is dropped.
 #[allow(unsafe_code, reason = "two system calls on its own descriptor")]
-fn hold_up_wal(dir: &Path) -> File {
-    let file = File::open(dir.join("log/0000000000.segment")).unwrap();
+fn hold_up_wal(dir: &Path, segment: u64) -> File {
+    let file = File::open(dir.join(format!("log/{segment:010}.segment"))).unwrap();
     // Without an owner, nobody gets the signal that asks for the file back.
     for (command, argument) in [(libc::F_SETLEASE, libc::F_WRLCK), (libc::F_SETOWN, 0)] {
         assert_eq!(
@@ -62,19 +62,28 @@ async fn live_leases_outlast_a_start_in_which_only_heartbeats_are_answered_and_a
 
     (0..3).for_each(|node| store.cluster.kill(node));
     let nodes = [0, 1, 2].map(|node| store.cluster.node(node));
-    let wals = nodes.map(|node| hold_up_wal(&node.dir));
+    let wals = nodes.map(|node| hold_up_wal(&node.dir, 0));
+    let ends = nodes.map(|node| hold_up_wal(&node.dir, 2));
     let _starting = nodes.map(|node| {
         let mut command = Command::new(&node.argv[0]);
         command.args(&node.argv[1..]).stdout(Stdio::null());
         Process::spawn(command).unwrap()
     });
-    sleep(LEASE / 4).await;
-    links.set(Flow::Drop, Flow::Drop);
     let call = |first: &[u8]| {
-        let mut caller = TcpStream::connect(&nodes[0].address).unwrap();
+        let connected = (0..3_000).find_map(|_| {
+            std::thread::sleep(Duration::from_millis(10));
+            TcpStream::connect(&nodes[0].address).ok()
+        });
+        let mut caller = connected.expect("it listens");
         caller.write_all(first).unwrap();
         caller
     };
+    let mut early = call(&Hello::new(0, None, Lane::Pulse).frame());
+    assert!(!is_greeted(&mut early, Duration::from_millis(200)), "it does not know who it is");
+    drop(ends);
+    assert!(is_greeted(&mut early, LEASE), "a hello that came before it knew is never answered");
+    sleep(LEASE / 4).await;
+    links.set(Flow::Drop, Flow::Drop);
     let mut others = [Hello::new(0, None, Lane::Work), Hello::new(0, Some(2), Lane::Pulse)].map(|it| call(&it.frame()));
     sleep(LEASE).await;
     assert!(!others.iter_mut().any(|it| is_greeted(it, Duration::from_millis(1))), "its disk has not been judged");

@@ -40,7 +40,12 @@ pub fn serving<T>(shared: &Shared, sets: &[SocketSet], format: Format, start: im
 }
 
 /// From now on heartbeats are noted, for the node that the end of the WAL names. What fails here is left for the start to report.
-pub fn note_heartbeats(shared: &Shared, folder: &mut ClaimedFolder, is_own: impl Fn(&NodeInfo) -> bool) -> Option<()> {
+pub fn note_heartbeats(
+    shared: &Shared,
+    sets: &[SocketSet],
+    folder: &mut ClaimedFolder,
+    is_own: impl Fn(&NodeInfo) -> bool,
+) -> Option<()> {
     let node = NodeInfo::recorded(&folder.newest_node_record().ok()??, folder.format()).ok().filter(is_own)?;
     let (map, (cluster, id)) = node.map().zip(node.identity())?;
     let mut clocks = vec![Vec::new(); shared.mailboxes.len()];
@@ -52,5 +57,6 @@ pub fn note_heartbeats(shared: &Shared, folder: &mut ClaimedFolder, is_own: impl
         *mailbox.early_notes() = Some(EarlyNotes::new(node.clone(), clocks));
     }
     shared.set_node(node);
+    sets.iter().for_each(SocketSet::greet_again);
     Some(())
 }

@@ -79,6 +79,11 @@ impl Clients {
     /// The node has [started](crate::start), so the callers that have waited get their hellos.
     pub fn open(&mut self, lookups: EarlyLookups) {
         self.calls.lookups = Some(lookups);
+        self.greet_again();
+    }
+
+    /// The node knows more of itself, so some hellos need wait no longer.
+    pub fn greet_again(&mut self) {
         self.connections.read_again(Class::Stranger);
     }
 

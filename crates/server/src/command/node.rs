@@ -155,7 +155,7 @@ pub fn run(args: Args, worker: Worker) -> Result<ExitCode> {
     let expected = args.cluster.map_or(remembered, Expected::Required);
     let config = config(&args, &address, expected, reactors);
     let (nodes, read_aheads, lookups, resources) = start::serving(&shared, &sets, folder.format(), || {
-        start::note_heartbeats(&shared, &mut folder, |node| check_identity(node, &address, &args).is_ok());
+        start::note_heartbeats(&shared, &sets, &mut folder, |node| check_identity(node, &address, &args).is_ok());
         let listening = shared.clone();
         let disk = folder.open(move |event| listening.report(event))?;
         let (read_aheads, lookups) = (read_aheads(&shared, &disk)?, disk.early_lookups());

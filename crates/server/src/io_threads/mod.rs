@@ -59,6 +59,11 @@ impl SocketSet {
         round(&mut self.lock())
     }
 
+    /// See [`Clients::greet_again`].
+    pub fn greet_again(&self) {
+        self.lock().greet_again();
+    }
+
     /// See [`Clients::open`].
     pub fn open(&self, lookups: EarlyLookups) {
         self.lock().open(lookups);
