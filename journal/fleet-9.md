@@ -6,4 +6,6 @@ One machine cannot answer: it has no slowest host among hundreds, and its packet
 
 **The rehearsal's question.** Does the whole scene run, and does it show a plain bug first? 66 nodes are the fewest at which the meta group has machines of its own.
 
-Neither has run yet.
+The rehearsal refused 29,278 in a lost zone, nearly all at one heir. Its reactor stood in the scheduler's queue for a third of the time, on a machine that was a fifth idle.
+
+**So there is a further question.** Does the whole fleet refuse fewer with the real-time priority that the systemd unit allows? The run has not been made yet.
