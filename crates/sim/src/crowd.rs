@@ -9,9 +9,10 @@ use crate::trouble::Trouble;
 use crate::world::{Damage, Fault, Happening, Setup, Sickness, TxnIndex, World};
 use leasehold_coordinator::{Answer, Error, Op, Options};
 use leasehold_node::Event;
-use leasehold_proto::{Command, Cut, Expect, Key, META, NodeId, Request, Role, Value};
+use leasehold_proto::{Command, Cut, Expect, Key, META, NodeId, Overload, Request, Role, Value};
 use rand::Rng;
 use rustc_hash::FxHashMap;
+use std::collections::{BTreeMap, VecDeque};
 
 /// What happened in some time.
 #[derive(Clone, Copy, Debug, Default)]
@@ -46,6 +47,12 @@ pub struct Crowd {
     pub wait_ms: u64,
     /// Those that get their locks keep them, and do nothing more.
     pub stays_open: bool,
+    /// Or they commit so much later, as a checkout does.
+    pub hold_ms: u64,
+    /// Those, with when each is due.
+    holding: VecDeque<(Micros, TxnIndex)>,
+    /// Of all refusals so far.
+    pub causes: BTreeMap<Overload, u64>,
 }
 
 impl Crowd {
@@ -76,6 +83,9 @@ impl Crowd {
             has_accounts: false,
             wait_ms: 30_000,
             stays_open: false,
+            hold_ms: 0,
+            holding: VecDeque::new(),
+            causes: BTreeMap::new(),
         };
         crowd.limit(capacity);
         crowd
@@ -99,6 +109,9 @@ impl Crowd {
             let next = end.min(self.world.now + gap);
             while let Some(happening) = self.world.next(next) {
                 self.hear(happening);
+            }
+            while let Some((_, txn)) = self.holding.pop_front_if(|(due, _)| *due <= self.world.now) {
+                self.commit(txn);
             }
             if next < end {
                 self.begin(value.clone());
@@ -139,6 +152,11 @@ impl Crowd {
 
     pub fn limit_follower(&mut self, capacity: Capacity) {
         self.world.limit(Host::Node(self.follower()), capacity);
+    }
+
+    /// The one that [`Crowd::power_off_follower`] leaves.
+    pub fn limit_other_follower(&mut self, capacity: Capacity) {
+        self.world.limit(Host::Node(self.first[1]), capacity);
     }
 
     /// Their hosts take so many percent of the shard's machines, the first leader's first.
@@ -290,20 +308,28 @@ impl Crowd {
         self.world.submit(txn, Op::Lock { keys, wait });
     }
 
+    fn commit(&mut self, txn: TxnIndex) {
+        let (key, value, _) = self.open[&txn].clone();
+        self.world.write(txn, key, Some(value));
+        self.world.submit(txn, Op::Commit { wait: 0 });
+    }
+
     fn hear(&mut self, happening: Happening) {
         match happening {
             Happening::Done(_, Ok(Answer::Values(_))) if self.stays_open => {}
+            Happening::Done(txn, Ok(Answer::Values(_))) if self.hold_ms == 0 => self.commit(txn),
             Happening::Done(txn, Ok(Answer::Values(_))) => {
-                let (key, value, _) = self.open[&txn].clone();
-                self.world.write(txn, key, Some(value));
-                self.world.submit(txn, Op::Commit { wait: 0 });
+                self.holding.push_back((self.world.now + self.hold_ms * MS, txn))
             }
             Happening::Done(txn, result) => {
                 let (.., began) = self.open.remove(&txn).expect("it ends once");
                 self.figures.slowest_ms = self.figures.slowest_ms.max((self.world.now - began) / MS);
                 match result {
                     Ok(_) => self.figures.committed += 1,
-                    Err(Error::Overloaded { .. }) => self.figures.refused += 1,
+                    Err(Error::Overloaded { cause, .. }) => {
+                        self.figures.refused += 1;
+                        *self.causes.entry(cause).or_default() += 1;
+                    }
                     Err(_) => self.figures.failed += 1,
                 }
                 self.world.end(txn);

@@ -1,6 +1,8 @@
 //! A follower that is only late costs time and no refusal, and a link that is really full is still protected.
 
+use leasehold_proto::Overload;
 use leasehold_sim::crowd::{Capacity, Crowd};
+use rand::{Rng, SeedableRng, rngs::SmallRng};
 
 const AMPLE: Capacity = Capacity { packets: 1_000_000, bytes: 1_000_000_000 };
 
@@ -71,6 +73,68 @@ fn a_late_follower_that_takes_over_inherits_no_window() {
     crowd.run(900, 1_000, 100);
     crowd.stop_leader();
     refuses_nobody(crowd, 1_000, |_| 100);
+}
+
+/// The round trip grows by an eighth of a second in each second.
+#[test]
+fn a_shard_refuses_nobody_while_its_only_follower_becomes_very_late() {
+    let mut crowd = with_one_follower(4, 0, 1_000);
+    for ms in (0..10_000).step_by(50) {
+        crowd.delay_other_follower(450.min(ms / 8));
+        crowd.run(50, 1_000, 100);
+    }
+    assert_eq!(crowd.causes, [].into(), "the shard refuses");
+}
+
+#[test]
+fn nor_if_it_is_that_late_at_once_and_the_coordinators_are_distant() {
+    let mut crowd = with_one_follower(40, 150, 1_000);
+    crowd.delay_other_follower(400);
+    let late = crowd.run(10_000, 1_000, 100);
+    assert!(late.refused + late.failed == 0 && late.committed > 6_000, "{late:?}");
+}
+
+/// Checkouts beside a follower with round trips of 20 to 200 ms, which stands still for two thirds of the time. Then it is well again.
+fn gets_over_stalls(seed: u64, longest_ms: u64, steal: u64) {
+    let (mut crowd, rng) = (Crowd::on_three_nodes(seed, 40, 1, AMPLE), &mut SmallRng::seed_from_u64(seed));
+    crowd.power_off_follower();
+    crowd.hold_ms = 1_000;
+    crowd.run(3_000, 1_000, 100);
+    crowd.steal([0, steal, 0]);
+    let (mut ms, mut failed) = (0, 0);
+    while ms < 10_000 {
+        crowd.delay_other_follower(rng.random_range(20..200));
+        if rng.random_ratio(1, 5) {
+            let stall = rng.random_range(100..=longest_ms);
+            (ms, failed) = (ms + stall, failed + crowd.run_without(1, stall, 1_000, 100).failed);
+        }
+        (ms, failed) = (ms + 50, failed + crowd.run(50, 1_000, 100).failed);
+    }
+    crowd.delay_other_follower(0);
+    let [first, then] = [3_000, 500].map(|ms| crowd.run(ms, 1_000, 100));
+    assert_eq!((failed + first.failed, &crowd.causes), (0, &[].into()), "the shard refuses");
+    assert!(then.slowest_ms < crowd.hold_ms + 100, "it has not healed: {then:?}");
+    assert_eq!(crowd.violations(), []);
+}
+
+#[test]
+fn a_starved_last_follower_that_keeps_stalling_costs_no_refusal() {
+    gets_over_stalls(2, 1_500, 60);
+}
+
+#[test]
+fn nor_does_one_whose_machine_shows_no_steal() {
+    gets_over_stalls(3, 1_000, 0);
+}
+
+/// Its entries wait at the leader, so its round trips stay short.
+#[test]
+fn a_follower_that_cannot_carry_large_rows_is_named_in_the_refusals() {
+    let mut crowd = with_one_follower(8, 0, 300);
+    crowd.limit_other_follower(Capacity { bytes: 3_000_000, ..AMPLE });
+    let full = crowd.run(12_000, 1_500, 5_000);
+    assert!(full.committed > 12 * 450 && full.failed == 0, "{full:?}");
+    assert!(full.refused > 1_000 && 10 * crowd.causes[&Overload::Majority] > 9 * full.refused, "{:?}", crowd.causes);
 }
 
 /// Returns the commits of the third and fourth seconds, and of the next four.

@@ -114,21 +114,3 @@ fn a_congested_leader_is_replaced_on_time_between_distant_zones_that_may_all_lea
     assert!(is_on_time(" led:z0,z1"));
     assert!(is_on_time(""), "the failover is late");
 }
-
-/// journal/whose-queue.md. The round trip grows by an eighth of a second in each second.
-#[test]
-#[should_panic(expected = "the shard refuses")]
-fn a_shard_refuses_nobody_while_its_only_follower_becomes_very_late() {
-    let [late, very_late] = [150, 450].map(|most_ms| {
-        let mut crowd = Crowd::on_three_nodes(1, 4, 1, AMPLE);
-        crowd.power_off_follower();
-        crowd.run(3_000, 1_000, 100);
-        let refused = (0..10_000).step_by(50).map(|ms| {
-            crowd.delay_other_follower(most_ms.min(ms / 8));
-            crowd.run(50, 1_000, 100).refused
-        });
-        refused.sum::<u64>()
-    });
-    assert_eq!(late, 0);
-    assert_eq!(very_late, 0, "the shard refuses");
-}

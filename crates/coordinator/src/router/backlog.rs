@@ -16,7 +16,7 @@ const GROWTH: Micros = 1_000 * MS;
 const SWAMPED: Micros = 3_000 * MS;
 /// The backlog is growing if it reached a new high in this many of the last 32 ticks that brought answers.
 const NEW_HIGHS: u32 = 6;
-/// The window is lifted once it has held nothing back for this long.
+/// The window is lifted once it has held nothing back for this long, or no answer has shown a queue or its absence.
 const CALM: Micros = 3_000 * MS;
 /// If shrinking it for this long has not halved the delay, that is no queue.
 const HOPELESS: Micros = 6_000 * MS;
@@ -112,7 +112,8 @@ impl Backlog {
                 if let Some((_, then)) = limit.shrinks_since.filter(|&(since, _)| now > since + HOPELESS) {
                     (self.limit, self.streak) = (None, Some(Streak { usual: 2 * then, most_calls: 0, new_highs: 0 }));
                 }
-                self.limit.take_if(|limit| now > limit.held_back_at + CALM);
+                // Answers that the node has explained do not adjust it, so it would stay as small for as long as they come.
+                self.limit.take_if(|limit| now > limit.held_back_at.min(limit.changes_at) + CALM);
             }
         }
         self.is_held_back = false;
@@ -143,5 +144,22 @@ impl Backlog {
     /// How many calls may be on their way to the node.
     pub fn window(&self) -> Option<f64> {
         self.limit.as_ref().map(|limit| limit.calls)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_window_that_no_answer_adjusts_is_lifted_although_calls_wait_for_it() {
+        let limit = Limit { calls: 1.0, aim: SLOW, found: GROWTH, changes_at: 0, held_back_at: 0, shrinks_since: None };
+        let mut backlog = Backlog { limit: Some(limit), ..Backlog::default() };
+        let windows = [CALM, CALM + MS].map(|now| {
+            backlog.is_held_back = true;
+            backlog.tick(now, Unanswered { calls: 0, crowded: false, pile: 0 });
+            backlog.window()
+        });
+        assert_eq!(windows, [Some(1.0), None]);
     }
 }

@@ -12,7 +12,8 @@ static PADDING: [u8; 9_000] = [0; _];
 
 impl Router {
     pub(super) fn obey(&mut self, group: GroupId, ways: Ways) {
-        self.route(group).window.granted = ways.window;
+        let window = &mut self.route(group).window;
+        (window.granted, window.is_for_followers) = (ways.window, ways.cause.0 == Overload::Majority);
         self.throttle.hear(self.now, group, ways);
         self.fill_window(Target::Leader(group));
         self.steer(group, ways);

@@ -12,6 +12,8 @@ use std::collections::BTreeMap;
 pub(super) struct Window {
     /// In bytes.
     pub granted: Option<u32>,
+    /// It was granted because they cannot carry the log.
+    pub is_for_followers: bool,
     /// In calls.
     pub own: Option<u32>,
     /// The calls that were sent under a window and have had no answer, each with its weight and whether it is a first lock.
@@ -35,7 +37,11 @@ impl Window {
 
     /// Why calls wait for it.
     pub fn cause(&self) -> Overload {
-        if self.own.is_some() { Overload::ClientLink } else { Overload::LeaderLink }
+        match self.own {
+            Some(_) => Overload::ClientLink,
+            None if self.is_for_followers => Overload::Majority,
+            None => Overload::LeaderLink,
+        }
     }
 
     pub fn is_full(&self) -> bool {

@@ -289,7 +289,7 @@ impl Executor {
     /// A leader's part of a round, after its input.
     pub fn serve(&mut self, io: &mut Io, raft: &mut Consensus) {
         self.start_serving(io, raft);
-        self.flow_control.serve(io, raft);
+        self.flow_control.serve(io, raft, self.commit_delay(io.now));
         if self.is_serving() {
             self.flow_control.line_waited(io.now, io.inbound.wait().max(io.admission.delay()));
             let shed = self.shed(io, raft);

@@ -151,14 +151,6 @@ impl Links {
         self.links.get(&peer)?.answered_at
     }
 
-    /// The peers with which a round trip has lately ended.
-    pub fn answering(&self, now: u64) -> impl Iterator<Item = NodeId> {
-        self.links
-            .iter()
-            .filter(move |(_, link)| link.answered_at.is_some_and(|at| now < at + STEADY))
-            .map(|(id, _)| *id)
-    }
-
     /// Whether a round trip has just ended, and no other is even slightly late.
     pub fn is_sure(&self, now: u64, peer: NodeId) -> bool {
         let answered = |link: &Link| link.answered_at.is_some_and(|at| now < at + LINK_TIMEOUT);

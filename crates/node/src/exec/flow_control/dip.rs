@@ -74,12 +74,21 @@ impl Dips {
         self.recent[0] = period;
     }
 
+    pub fn last_round_trip(&self) -> Option<u64> {
+        Some(self.recent[0].on_link).filter(|&it| it > 0)
+    }
+
     pub fn longest_round_trip(&self) -> u64 {
         longest(&self.recent)
     }
 
     pub fn is_dipping(&self) -> bool {
         self.lasted.is_some()
+    }
+
+    /// The cause has become known.
+    pub fn give_up(&mut self) {
+        self.lasted = None;
     }
 
     /// A window has been set, when a period had about so many `calls`.

@@ -4,10 +4,16 @@
 //! |---|---|
 //! | [`spread`] | Which replica each coordinator should send its calls to |
 //! | [`window`] | How much each may have on the way, while the link is full |
-//! | [`dip`] | Whether the link is full, or a follower only late |
+//! | [`callers`] | How many there are, and whether this node's link delays them too |
+//! | [`dip`] | If they cannot tell: whether the link is full, or only late |
+//! | [`headroom`] | Whether followers that answer in bursts only stall, or cannot carry the log |
+//! | [`log_limit`] | How much each may have on the way, while the followers cannot carry the log |
 //! | [`open_calls`] | Which calls were lost, and need repeating |
 
+mod callers;
 mod dip;
+mod headroom;
+mod log_limit;
 mod open_calls;
 mod spread;
 mod window;
@@ -16,21 +22,20 @@ use crate::io::Io;
 use crate::raft::Consensus;
 use crate::reservations::Link;
 use crate::transport::message::Body;
+use callers::{Callers, Followers, OwnLink};
+use headroom::Headroom;
 use leasehold_machine::contract::{Caller, ReplyTo};
 use leasehold_machine::timing::{HEARTBEAT, MS};
 use leasehold_proto::shed::Shed;
 use leasehold_proto::*;
+use log_limit::LogLimit;
 use open_calls::OpenCalls;
 use rand::Rng;
-use rustc_hash::FxHashSet;
 use spread::{CROWD, Condition, STARVED_HOP, Spread, machine_leads_another};
-use window::Window;
+use window::{FULL, MOST_WAITED, Window, least_bytes};
 
 /// How often a leader looks at its load.
 const PERIOD: u64 = 100 * MS;
-
-/// Coordinators are counted over this long.
-const CENSUS: u64 = 1_000 * MS;
 
 /// The share that coordinators are told rises by this much in a millisecond, and falls twice as fast. They hear of it late,
 /// so a share that followed each swing would leave the leader idle now and then.
@@ -40,6 +45,8 @@ const SLEW: f64 = 0.002;
 pub struct FlowControl {
     spread: Spread,
     window: Window,
+    headroom: Headroom,
+    log_limit: LogLimit,
     open: OpenCalls,
     /// What coordinators are told to refuse, and the millisecond in which that was set.
     shed: (Shed, u64),
@@ -49,49 +56,59 @@ pub struct FlowControl {
     next_period: u64,
     /// The bytes of all groups' entries that had passed between this node and its followers when the last period ended.
     logged: Option<u64>,
-    /// Those that have called since the last census, and how many that found.
-    callers: FxHashSet<Caller>,
-    counted: usize,
-    next_census: u64,
+    callers: Callers,
 }
 
 impl FlowControl {
     /// It owes nothing from an earlier term, but has that term's load.
     pub fn take_office(&mut self, now: u64) {
-        let FlowControl { spread, window, counted, .. } = std::mem::take(self);
+        let FlowControl { spread, window, callers, .. } = std::mem::take(self);
         *self = FlowControl {
             spread,
             window: Window::inherit(window.legacy()),
-            counted,
-            next_census: now + CENSUS,
+            callers: Callers::inherit(now, callers.counted),
             ..FlowControl::default()
         };
     }
 
     pub fn has_window(&self) -> bool {
-        self.window.of_each(1).is_some()
+        self.window_of_each().is_some()
+    }
+
+    fn window_of_each(&self) -> Option<u32> {
+        let coordinators = self.coordinators();
+        self.window.of_each(coordinators).into_iter().chain(self.log_limit.of_each(coordinators)).min()
     }
 
     pub fn coordinators(&self) -> usize {
-        self.counted.max(self.callers.len())
+        self.callers.count()
+    }
+
+    fn is_link_clear(&self) -> bool {
+        self.callers.own_link() == Some(OwnLink::Clear)
     }
 
     /// Notes a call that has reached the leader, and gives it back if it is for the machine.
     pub fn take(&mut self, io: &mut Io, from: ReplyTo, request: Request, header: Header) -> Option<Request> {
-        self.callers.insert(from.caller);
+        let reading = match &request {
+            Request::Lock(Lock { open: Some(open), .. }) if from.caller.node == io.id => Some(open.reading),
+            _ => None,
+        };
+        self.callers.called(from.caller, reading, header.1.1, io.admission.delay().min(MOST_WAITED));
         match request {
             Request::Check { calls } => {
                 let (calls, in_line) = self.open.check(from.caller, calls);
+                self.open.open(from, io.now);
                 self.reply(io, from, header, Response::Missing { calls, in_line, epoch: io.map.epoch });
             }
             Request::Reserve { bytes } => {
-                self.open.open(from);
+                self.open.open(from, io.now);
                 io.reservations.reserve(header.0, from, bytes);
             }
             Request::Unreserve { call } => io.reservations.give_back(ReplyTo { id: call, ..from }),
             request => {
                 if from.id != 0 {
-                    self.open.open(from);
+                    self.open.open(from, io.now);
                     self.window.called();
                 }
                 return Some(request);
@@ -102,26 +119,31 @@ impl FlowControl {
 
     /// Sends a leader's answer.
     pub fn reply(&mut self, io: &mut Io, to: ReplyTo, (group, term_and_clock): Header, mut response: Response) {
-        if matches!(response, Response::Queued { .. }) {
-            self.open.queued(to)
-        } else {
-            self.open.close(to)
-        }
+        let came_at =
+            if matches!(response, Response::Queued { .. }) { self.open.queued(to) } else { self.open.close(to) };
+        self.callers.replied(to.caller, term_and_clock.1);
         if let Some(bytes) = response.large_read().filter(|&bytes| !io.reservations.lets_out(io.now, to, bytes)) {
             if matches!(response, Response::Writes(_)) && io.reservations.keep(group, to, bytes, response) {
-                return self.open.open(to);
+                return self.open.open(to, io.now);
             }
             response = Response::NoRoom { bytes };
         }
         let ways = if self.spread.ways.leader == io.id { self.spread.ways } else { Ways::straight_to(io.id) };
-        let window = self.window.of_each(self.coordinators());
+        let window = self.window_of_each();
         let is_refusing = io.now < self.cause.1 || self.shed.0 != Shed::NONE;
-        let cause = format::Since(if is_refusing { self.cause.0 } else { Overload::Limit });
+        let cause = format::Since(match window {
+            _ if is_refusing => self.cause.0,
+            Some(_) if self.is_link_clear() || !self.window.is_set() => Overload::Majority,
+            _ => Overload::Limit,
+        });
+        // A call that has waited here, as for a follower or the oracle, says nothing about its coordinator's link.
+        let was_slow_here = self.is_link_clear() && came_at.is_none_or(|at| io.now > at + PERIOD);
+        let has_backlog = io.now < self.backlog_until || was_slow_here;
         io.reply_with(
             to,
             group,
             term_and_clock,
-            Some(Ways { window, shed: self.shed.0, has_backlog: io.now < self.backlog_until, cause, ..ways }),
+            Some(Ways { window, shed: self.shed.0, has_backlog, cause, ..ways }),
             response,
         );
     }
@@ -153,12 +175,13 @@ impl FlowControl {
         self.open.forget(caller);
     }
 
-    /// A leader's part of a round.
-    pub fn serve(&mut self, io: &mut Io, raft: &mut Consensus) {
+    /// A leader's part of a round. Its first answer has `waited` for a majority.
+    pub fn serve(&mut self, io: &mut Io, raft: &mut Consensus, waited: u64) {
+        self.headroom.observe(io.now, waited);
         if io.now >= self.next_period && !io.health.vitals.is_waking(io.now) {
             self.next_period = io.now + PERIOD;
             self.open.tick(io.now);
-            self.end_period(io, raft);
+            self.end_period(io, raft, waited);
         }
         if io.reservations.is_in_use(io.now) {
             // An echo may wait for the next heartbeat.
@@ -170,21 +193,30 @@ impl FlowControl {
         }
     }
 
-    fn end_period(&mut self, io: &mut Io, raft: &mut Consensus) {
-        if io.now >= self.next_census {
-            (self.counted, self.next_census) = (std::mem::take(&mut self.callers).len(), io.now + CENSUS);
-        }
+    fn end_period(&mut self, io: &mut Io, raft: &mut Consensus, waited: u64) {
+        let followers = match waited.saturating_sub(self.window.quickest_of_late()) {
+            FULL.. => Followers::Late,
+            _ if self.window.is_calm() => Followers::OnTime,
+            _ => Followers::Unsure,
+        };
+        self.callers.end_period(io.now, followers, self.has_window());
         let is_bulky = io.reservations.is_in_use(io.now);
         let is_watchful = self.window.is_watchful() || is_bulky;
-        self.window.has_starved_followers = raft.has_only_starved_followers(io.now);
         let logged = raft.voting_followers().map(|it| io.transport.log_bytes(it.id)).sum::<u64>();
         let before = self.logged.replace(logged).unwrap_or(logged);
-        self.window.adjust(io.now, self.coordinators(), logged.saturating_sub(before), raft.lag(io));
-        // A last follower may itself be late. A queue on this node's link delays its other peers too.
-        let (on_link, only) = (self.window.queue_delay(), raft.last_follower(io.now));
-        let is_shared = |only| io.transport.quickest_besides(io.now, only).is_some_and(|took| took >= on_link / 2);
+        let logged = logged.saturating_sub(before);
+        self.headroom.end_period(io.now, logged);
+        // A full link has a window of its own.
+        let waited = if self.window.is_set() && !self.is_link_clear() { 0 } else { waited };
+        self.log_limit.adjust(self.window.offered(), waited, least_bytes(self.coordinators()));
+        self.window.has_late_followers =
+            self.is_link_clear() && self.headroom.is_shown(io.now) || raft.has_only_starved_followers(io.now);
+        self.window.adjust(io.now, self.coordinators(), logged, raft.lag(io));
+        // A last follower is likelier to be late itself than two at once.
+        let is_own =
+            self.callers.share_a_queue(self.window.queue_delay()).unwrap_or(raft.last_follower(io.now).is_none());
         // Followers spare a link packets, but no bytes.
-        let delay = io.admission.delay().max(if !is_bulky && only.is_none_or(is_shared) { on_link } else { 0 });
+        let delay = io.admission.delay().max(if is_own && !is_bulky { self.window.queue_delay() } else { 0 });
         let followers: Vec<_> = raft.voting_followers().map(|follower| follower.id).collect();
         self.spread.seat(io.id, &followers);
         if io.tuning.shuffles_coordinators && io.rng.random_ratio(1, 10) {
@@ -213,6 +245,7 @@ impl FlowControl {
             }
         };
         let was_in_use = self.spread.is_in_use();
+        self.spread.usual_round_trip = (!is_own).then(|| self.window.quickest_of_late() + FULL / 2);
         self.spread.adjust(io.now, delay, self.coordinators(), condition);
         for to in followers.into_iter().filter(|_| is_watchful || was_in_use) {
             // A last follower would lead across the same link, and has seen no load to compare a dip with.
@@ -227,7 +260,8 @@ impl FlowControl {
     pub fn hear(&mut self, io: &Io, raft: &mut Consensus, from: NodeId, body: Body) {
         match body {
             Body::Ways { ways, window, coordinators, sent_at } if raft.leader() == Some(from) => {
-                (self.spread.ways, self.window, self.counted) = (ways, Window::inherit(window), coordinators as usize);
+                (self.spread.ways, self.window, self.callers.counted) =
+                    (ways, Window::inherit(window), coordinators as usize);
                 raft.send(
                     from,
                     Body::Load { queue_delay: io.admission.delay().try_into().unwrap_or(u32::MAX), sent_at },

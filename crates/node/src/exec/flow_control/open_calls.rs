@@ -14,26 +14,27 @@ const GENERATION: u64 = 2_000 * MS;
 
 #[derive(Default)]
 pub struct OpenCalls {
-    /// The newer first. Each with whether it stands in line.
-    generations: [FxHashMap<(Caller, u64), bool>; 2],
+    /// The newer first. Each with when it came, and whether it stands in line.
+    generations: [FxHashMap<(Caller, u64), (u64, bool)>; 2],
     turns_at: u64,
 }
 
 impl OpenCalls {
-    pub fn open(&mut self, ReplyTo { caller, id }: ReplyTo) {
-        self.generations[0].insert((caller, id), false);
+    pub fn open(&mut self, ReplyTo { caller, id }: ReplyTo, now: u64) {
+        self.generations[0].insert((caller, id), (now, false));
     }
 
-    /// This word may come after the call's last.
-    pub fn queued(&mut self, ReplyTo { caller, id }: ReplyTo) {
-        self.generations
-            .iter_mut()
-            .filter_map(|calls| calls.get_mut(&(caller, id)))
-            .for_each(|in_line| *in_line = true);
+    /// This word may come after the call's last. Returns when the call came, if it is remembered.
+    pub fn queued(&mut self, ReplyTo { caller, id }: ReplyTo) -> Option<u64> {
+        let (came_at, in_line) = self.generations.iter_mut().find_map(|calls| calls.get_mut(&(caller, id)))?;
+        *in_line = true;
+        Some(*came_at)
     }
 
-    pub fn close(&mut self, ReplyTo { caller, id }: ReplyTo) {
-        self.generations.iter_mut().for_each(|calls| _ = calls.remove(&(caller, id)));
+    /// Returns the same.
+    pub fn close(&mut self, ReplyTo { caller, id }: ReplyTo) -> Option<u64> {
+        let [newer, older] = self.generations.each_mut().map(|calls| calls.remove(&(caller, id)));
+        newer.or(older).map(|(came_at, _)| came_at)
     }
 
     /// Those of these calls that are missing, and those that stand in line.
@@ -41,8 +42,8 @@ impl OpenCalls {
         let ([newer, older], mut in_line) = (&mut self.generations, Vec::new());
         ids.retain(|&id| {
             let found = newer.get(&(caller, id)).or(older.get(&(caller, id))).copied();
-            if found == Some(true) {
-                newer.insert((caller, id), true);
+            if let Some(call @ (_, true)) = found {
+                newer.insert((caller, id), call);
                 in_line.push(id);
             }
             found.is_none()
@@ -70,9 +71,9 @@ mod tests {
     fn only_a_call_in_line_that_is_asked_about_is_remembered_for_good() {
         let (mut open, caller) = (OpenCalls::default(), Caller { node: 1, connection: 1 });
         let [waits, parked, given_up, answered] = [1, 2, 3, 4].map(|id| ReplyTo { caller, id });
-        [waits, parked, given_up, answered].into_iter().for_each(|call| open.open(call));
+        [waits, parked, given_up, answered].into_iter().for_each(|call| open.open(call, 0));
         open.close(answered);
-        [waits, given_up, answered].into_iter().for_each(|call| open.queued(call));
+        [waits, given_up, answered].into_iter().for_each(|call| _ = open.queued(call));
         for turn in 0..5 {
             open.tick(turn * GENERATION);
             open.check(caller, vec![waits.id, parked.id, answered.id]);

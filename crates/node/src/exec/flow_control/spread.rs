@@ -56,6 +56,8 @@ struct Follower {
 #[derive(Default)]
 pub struct Spread {
     pub ways: Ways,
+    /// While long round trips are not due to this node's link: the most that a follower's takes, unless it is late.
+    pub usual_round_trip: Option<u64>,
     followers: [Follower; 2],
     calm_periods: u32,
     /// Buckets that have lately fallen to the leader because their follower has gone.
@@ -106,7 +108,13 @@ impl Spread {
     pub fn adjust(&mut self, now: u64, delay: u64, coordinators: usize, condition: impl Fn(NodeId) -> Condition) {
         let is_crowded = coordinators >= CROWD;
         let reports = self.followers.map(|follower| follower.report.filter(|&(.., at)| now < at + 3 * PERIOD));
-        let quickest = reports.iter().flatten().map(|&(_, round_trip, _)| round_trip).min().unwrap_or(0);
+        let quickest = reports
+            .iter()
+            .flatten()
+            .map(|&(_, round_trip, _)| round_trip)
+            .chain(self.usual_round_trip)
+            .min()
+            .unwrap_or(0);
         self.calm_periods = if delay < BUSY / 2 || !is_crowded { self.calm_periods + 1 } else { 0 };
         for (follower, (node, buckets)) in self.followers.iter_mut().zip(&mut self.ways.followers) {
             if condition(*node) == Condition::Sick {

@@ -11,7 +11,7 @@
 //! link carried without a queue, at the present round trip, and gives that up only if round trips go on growing. If it changes
 //! the load even so, it must show that it helps: what is left of the round trip after a [dip](super::dip) counts as usual.
 //!
-//! If all followers are starved, the quickest round trip is far from the usual one, and there may have been no moment without a
+//! If all followers are starved, or are known only to stall, the quickest round trip is far from the usual one, and there may have been no moment without a
 //! queue. It then has room for the present load at the slowest of late, and needs no dip to know the cause.
 
 use super::PERIOD;
@@ -24,10 +24,10 @@ pub const FULL: u64 = 60 * MS;
 
 /// A round trip passes the lines of new work, so it has waited for about a round at each node, however long those are. A full link
 /// lengthens them too, and would otherwise hide itself.
-const MOST_WAITED: u64 = 100 * MS;
+pub const MOST_WAITED: u64 = 100 * MS;
 
 /// The usual round trip is the quickest of the last one to two such spans.
-const SPAN: u64 = 15_000 * MS;
+pub const SPAN: u64 = 15_000 * MS;
 
 /// The usual load is averaged over about so many periods. A flood's first moments count for little in it.
 const REMEMBERED: u64 = 32;
@@ -67,7 +67,7 @@ pub struct Window {
     lately: u64,
     /// What the lesser of those two has on its way, at the latest round trip.
     usual_load: u64,
-    pub has_starved_followers: bool,
+    pub has_late_followers: bool,
 }
 
 fn lower(least: &mut Option<u64>, sample: u64) {
@@ -75,7 +75,7 @@ fn lower(least: &mut Option<u64>, sample: u64) {
 }
 
 /// Of all coordinators together. One call of each always fits.
-fn least_bytes(coordinators: usize) -> u64 {
+pub fn least_bytes(coordinators: usize) -> u64 {
     coordinators.max(LEAST_CALLS) as u64 * u64::from(CALL_BYTES)
 }
 
@@ -112,7 +112,22 @@ impl Window {
         self.quickest_of_late().max(self.late)
     }
 
-    fn quickest_of_late(&self) -> u64 {
+    /// The bytes of this period's calls so far.
+    pub fn offered(&self) -> u64 {
+        self.calls * u64::from(CALL_BYTES)
+    }
+
+    pub fn is_set(&self) -> bool {
+        self.total_bytes.is_some()
+    }
+
+    /// Whether the last round trip was about as quick as any of late.
+    pub fn is_calm(&self) -> bool {
+        self.total_bytes.is_none()
+            && self.dips.last_round_trip().is_some_and(|it| it <= self.quickest_of_late() + FULL / 2)
+    }
+
+    pub fn quickest_of_late(&self) -> u64 {
         self.usual.into_iter().flatten().min().unwrap_or(0)
     }
 
@@ -147,6 +162,9 @@ impl Window {
     /// Ends a period, with this [`Period::logged`]. The oldest entry on its way to a majority left `lag` ago.
     pub fn adjust(&mut self, now: u64, coordinators: usize, logged: u64, lag: u64) {
         let offered = std::mem::take(&mut self.calls) * u64::from(CALL_BYTES);
+        if self.has_late_followers {
+            self.dips.give_up();
+        }
         let Some((took, on_link)) = self.quickest.take().zip(self.quickest_on_link.take()) else { return };
         // A window keeps a short queue for as long as the overload lasts, and that must not become the usual.
         if now >= self.span_ends_at && self.total_bytes.is_none() {
@@ -175,7 +193,7 @@ impl Window {
         }
         // What the link has just carried in that time keeps it busy, with no longer a queue.
         let (carried, least) = (offered * FULL / PERIOD, least_bytes(coordinators));
-        self.usual_load = match self.has_starved_followers {
+        self.usual_load = match self.has_late_followers {
             true => on_the_way(self.lately, self.slowest),
             false => on_the_way(self.without_queue.0.min(self.lately), took),
         };
@@ -198,7 +216,7 @@ impl Window {
     /// Begins or ends a dip, if it is time. Returns whether there is one.
     fn dip(&mut self, is_backed_up: bool) -> bool {
         if !self.dips.is_dipping() {
-            let may_be_queue = self.queue_delay() > FULL / 2 && !self.has_starved_followers;
+            let may_be_queue = self.queue_delay() > FULL / 2 && !self.has_late_followers;
             self.dips.begin_if_due(may_be_queue, self.without_queue.0);
         } else if let Some(Lateness { round_trip, calls }) =
             self.dips.end_if_drained(self.quickest_of_late()).filter(|_| !is_backed_up)
