@@ -56,21 +56,26 @@ pub struct Totals {
     /// The undecided transactions whose primary this shard is.
     pub open: usize,
     pub locks: usize,
+    /// Those that list published rows.
+    pub publishers: usize,
     pub memory: Shares,
 }
 
 impl Totals {
     /// What a transaction counts for.
     #[inline]
-    fn of(slot: &Slot) -> [usize; 3] {
-        [slot.lease.is_some().into(), slot.state.locks.size().held + slot.state.counters.len(), slot.state.memory()]
+    fn of(slot: &Slot) -> [usize; 4] {
+        let Slot { lease, state, .. } = slot;
+        let locks = state.locks.size().held + state.counters.len();
+        [lease.is_some().into(), locks, state.memory(), (!state.published.is_empty()).into()]
     }
 
     #[inline]
-    fn change(&mut self, txn: TxnId, from: [usize; 3], to: [usize; 3]) {
+    fn change(&mut self, txn: TxnId, from: [usize; 4], to: [usize; 4]) {
         self.open = self.open + to[0] - from[0];
         self.locks = self.locks + to[1] - from[1];
         self.memory.change(txn, from[2], to[2]);
+        self.publishers = self.publishers + to[3] - from[3];
     }
 }
 
@@ -149,7 +154,7 @@ impl LockTable {
         self.slot(txn).map(|slot| &*slot.state)
     }
 
-    /// Not for changing its locks or its verdict, or for detaching it.
+    /// Not for changing its locks, its published rows or its verdict, or for detaching it.
     pub fn get_mut(&mut self, txn: TxnId) -> Option<&mut TxnState> {
         self.slot_mut(txn).map(|slot| Arc::make_mut(&mut slot.state))
     }
@@ -192,7 +197,7 @@ impl LockTable {
         let (txn, verdict) = (state.txn.id, state.verdict);
         let at = self.directory.get(&self.txns, txn).map(|(at, _)| at).unwrap_or_else(|| self.directory.add(txn));
         let slot = Slot { id: txn, lease, is_handed_on: state.is_handed_on(), state };
-        self.totals.change(txn, [0; 3], Totals::of(&slot));
+        self.totals.change(txn, [0; 4], Totals::of(&slot));
         *self.txns.get_mut(at) = Some(slot);
         if let Some(verdict) = verdict {
             self.plan_clearing(txn, verdict);
@@ -230,7 +235,7 @@ impl LockTable {
         }
         if keep == 0 {
             self.directory.remove(txn, at);
-            self.totals.change(txn, before, [0; 3]);
+            self.totals.change(txn, before, [0; 4]);
             if let Some(state) = Arc::get_mut(&mut slot.state).filter(|_| self.spare.len() < SPARE_TXNS)
                 && state.locks.are_few()
                 && state.counters.is_empty()

@@ -164,6 +164,11 @@ impl Debts {
 }
 
 impl State {
+    /// Whether any row is listed or has a debt.
+    pub(super) fn has_published_rows(&self) -> bool {
+        self.table.totals().publishers > 0 || !self.debts.is_empty()
+    }
+
     /// The lists of a transaction and of its kin.
     pub fn published_with<'s>(&'s self, holder: &'s TxnState) -> impl Iterator<Item = &'s Published> {
         let kin = self.holds.kin(holder.txn.id).and_then(|kin| self.table.get(kin));

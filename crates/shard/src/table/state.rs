@@ -366,8 +366,11 @@ impl State {
             }
             self.bequeath(id, hold, prepared, has_detached);
         }
-        let withdrawals = self.withdrawals(id, change);
-        self.follow_publishers(id, change);
+        let mut withdrawals = BTreeMap::new();
+        if self.has_published_rows() || matches!(change, Change::Publish(_) | Change::PublishLater(_)) {
+            withdrawals = self.withdrawals(id, change);
+            self.follow_publishers(id, change);
+        }
         let (high, table, counters) = (&mut self.header.high, &mut self.table, &mut self.counters);
         match *change {
             Change::Enter { primary, lease_ms, since, oldest, ref record } => {
