@@ -12,6 +12,7 @@ mod cores;
 mod doorbell;
 mod events;
 mod frames;
+mod gauge;
 mod hold_ups;
 mod io_threads;
 pub mod jobs;

@@ -7,17 +7,21 @@
 
 use crate::callers::Connection;
 use crate::doorbell::Doorbell;
+use crate::gauge::Gauge;
 use crate::metrics::Probe;
 use leasehold_node::{Arrival, EarlyNotes, Mail, Node};
 use leasehold_proto::NodeId;
 use leasehold_proto::frames::Size;
 use mio::Poll;
 use std::io;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::AtomicU64;
 use std::sync::{Mutex, MutexGuard};
 
 /// Past this, what came from other nodes is dropped, as the network may. Calls do not count.
 const MAX_BYTES: usize = 64 << 20;
+
+/// Calls count only from so many bytes on, so a reactor that keeps up has nothing to tell the sockets.
+const NOTABLE_BYTES: usize = 1 << 20;
 
 pub enum Letter {
     Mail(Mail),
@@ -53,6 +57,7 @@ impl Letter {
 struct Queue {
     letters: Vec<Letter>,
     droppable_bytes: usize,
+    call_bytes: usize,
 }
 
 pub struct Mailbox {
@@ -61,20 +66,20 @@ pub struct Mailbox {
     /// The oldest WAL write that the reactor waits for.
     pub awaited_sync: AtomicU64,
     /// It changes only under the queue's lock.
-    call_bytes: AtomicUsize,
+    call_bytes: Gauge,
     backed_up: Mutex<Vec<u64>>,
-    has_backed_up: AtomicBool,
+    backed_up_count: Gauge,
     early_notes: Mutex<Option<EarlyNotes>>,
 }
 
 impl Mailbox {
     pub fn new(poll: &Poll) -> io::Result<Mailbox> {
-        let (queue, call_bytes, backed_up, has_backed_up, early_notes) = Default::default();
+        let (queue, call_bytes, backed_up, backed_up_count, early_notes) = Default::default();
         Ok(Mailbox {
             queue,
             call_bytes,
             backed_up,
-            has_backed_up,
+            backed_up_count,
             early_notes,
             doorbell: Doorbell::new(poll)?,
             awaited_sync: u64::MAX.into(),
@@ -87,14 +92,15 @@ impl Mailbox {
             return;
         }
         let droppable_bytes: usize = letters.iter().filter_map(Letter::droppable_bytes).sum();
-        let call_bytes = letters.iter().map(Letter::call_bytes).sum();
+        let call_bytes: usize = letters.iter().map(Letter::call_bytes).sum();
         let mut queue = self.queue();
         if queue.droppable_bytes > MAX_BYTES {
             letters.retain(|letter| letter.droppable_bytes().is_none());
         } else {
             queue.droppable_bytes += droppable_bytes;
         }
-        self.call_bytes.fetch_add(call_bytes, SeqCst);
+        queue.call_bytes += call_bytes;
+        self.call_bytes.set(if queue.call_bytes < NOTABLE_BYTES { 0 } else { queue.call_bytes });
         append(&mut queue.letters, letters);
         drop(queue);
         self.wake();
@@ -104,25 +110,25 @@ impl Mailbox {
     pub fn take(&self, empty: &mut Vec<Letter>) {
         let mut queue = self.queue();
         std::mem::swap(&mut queue.letters, empty);
-        queue.droppable_bytes = 0;
-        self.call_bytes.store(0, SeqCst);
+        (queue.droppable_bytes, queue.call_bytes) = (0, 0);
+        self.call_bytes.set(0);
     }
 
     pub fn call_bytes(&self) -> usize {
-        self.call_bytes.load(SeqCst)
+        self.call_bytes.get()
     }
 
     /// Adds the connections that have too much in the reactor's queue.
     pub fn backed_up(&self, to: &mut impl Extend<u64>) {
-        if self.has_backed_up.load(SeqCst) {
+        if self.backed_up_count.get() > 0 {
             to.extend(self.backed_up.lock().expect("nothing panics under this lock").iter().copied());
         }
     }
 
     pub fn set_backed_up(&self, connections: impl Iterator<Item = u64>) {
         let connections = Vec::from_iter(connections);
-        if !connections.is_empty() || self.has_backed_up.load(SeqCst) {
-            self.has_backed_up.store(!connections.is_empty(), SeqCst);
+        if !connections.is_empty() || self.backed_up_count.get() > 0 {
+            self.backed_up_count.set(connections.len());
             *self.backed_up.lock().expect("nothing panics under this lock") = connections;
         }
     }

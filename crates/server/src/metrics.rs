@@ -102,8 +102,8 @@ impl Endpoints {
         }
         let mut report = reports.into_iter().reduce(Report::merge)?;
         for set in &self.shared.outboxes {
-            report.connections += set.connections.load(SeqCst);
-            report.buffered += set.buffered.load(SeqCst);
+            report.connections += set.connections.get();
+            report.buffered += set.buffered.get();
         }
         Some(report)
     }

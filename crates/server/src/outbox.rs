@@ -4,6 +4,7 @@
 
 use crate::callers::Connection;
 use crate::doorbell::Doorbell;
+use crate::gauge::Gauge;
 use crate::mailbox::append;
 use leasehold_proto::Notice;
 use mio::Poll;
@@ -26,8 +27,8 @@ pub struct Outbox {
     /// The clients' connections for work that the set has been given, and has not closed.
     pub working: AtomicUsize,
     /// All its connections, and the bytes in their buffers, as of its last round.
-    pub connections: AtomicUsize,
-    pub buffered: AtomicUsize,
+    pub connections: Gauge,
+    pub buffered: Gauge,
 }
 
 impl Outbox {

@@ -2,6 +2,7 @@
 
 use crate::callers::{ConnectionLimits, OldClients};
 use crate::clock::Clock;
+use crate::gauge::Gauge;
 use crate::mailbox::{Letter, Mailbox};
 use crate::outbox::{Outbox, ToClients};
 use crate::polling::Work;
@@ -67,6 +68,7 @@ pub struct Shared {
     pub outboxes: Vec<Outbox>,
     /// As of the first reactor's last round.
     node: Mutex<NodeInfo>,
+    pub node_changes: Gauge,
     room: Mutex<ConnectionLimits>,
     pub old_clients: OldClients,
     pub histograms: Histograms,
@@ -99,6 +101,7 @@ impl Shared {
             mailboxes: polls.iter().map(Mailbox::new).collect::<io::Result<_>>()?,
             outboxes: io_threads.iter().map(Outbox::new).collect::<io::Result<_>>()?,
             node: Mutex::default(),
+            node_changes: Gauge::default(),
             room: Mutex::new(ConnectionLimits::new(settings.connections, settings.reactors)),
             old_clients: OldClients::default(),
             histograms: Histograms::default(),
@@ -125,6 +128,7 @@ impl Shared {
 
     pub fn set_node(&self, node: NodeInfo) {
         *self.node.lock().expect("nothing panics under this lock") = node;
+        self.node_changes.set(self.node_changes.get() + 1);
     }
 
     pub fn tell_all(&self, letter: impl Fn() -> Letter) {

@@ -34,6 +34,7 @@ pub struct Calls {
     shared: Arc<Shared>,
     /// As of this round.
     pub node: NodeInfo,
+    node_changes: usize,
     /// For each reactor.
     letters: Vec<Vec<Letter>>,
     /// The calls in the fullest mailbox, with those that are still here.
@@ -49,6 +50,7 @@ pub struct Calls {
 impl Calls {
     pub fn new(shared: Arc<Shared>, jobs: Jobs) -> Calls {
         Calls {
+            node_changes: shared.node_changes.get(),
             node: shared.node(),
             letters: shared.mailboxes.iter().map(|_| Vec::new()).collect(),
             mailed_bytes: 0,
@@ -58,6 +60,13 @@ impl Calls {
             jobs,
             lookups: None,
             shared,
+        }
+    }
+
+    pub fn refresh_node(&mut self) {
+        let changes = self.shared.node_changes.get();
+        if std::mem::replace(&mut self.node_changes, changes) != changes {
+            self.node = self.shared.node();
         }
     }
 

@@ -113,7 +113,7 @@ impl Clients {
         if !self.has_work() {
             return Ok(false);
         }
-        self.calls.node = self.shared.node();
+        self.calls.refresh_node();
         for class in [Class::ClientPulse, Class::Client] {
             self.connections.read(class, &mut self.calls);
             self.calls.post();
@@ -128,7 +128,7 @@ impl Clients {
         self.shared.outboxes[self.number].take(&mut self.outgoing);
         let has_outgoing = !self.outgoing.is_empty();
         if has_outgoing || now >= self.next_sweep {
-            self.calls.node = self.shared.node();
+            self.calls.refresh_node();
             self.connections.budget = self.budget();
         }
         let Clients { connections, calls, .. } = self;
@@ -160,8 +160,8 @@ impl Clients {
         self.calls.post();
         self.connections.resume(&self.calls);
         let outbox = &self.shared.outboxes[self.number];
-        outbox.connections.store(self.connections.count(), Relaxed);
-        outbox.buffered.store(self.connections.buffered(), Relaxed);
+        outbox.connections.set(self.connections.count());
+        outbox.buffered.set(self.connections.buffered());
         Ok(has_outgoing)
     }
 
@@ -169,7 +169,7 @@ impl Clients {
     fn budget(&self) -> usize {
         let (outboxes, total) = (&self.shared.outboxes, self.shared.settings.buffer_bytes);
         let others = outboxes.iter().enumerate().filter(|&(number, _)| number != self.number);
-        let taken = others.map(|(_, other)| other.buffered.load(Relaxed)).sum();
+        let taken = others.map(|(_, other)| other.buffered.get()).sum();
         total.saturating_sub(taken).max(total / outboxes.len())
     }
 

@@ -41,6 +41,8 @@ const PACE_MICROS: u64 = 250;
 const STALL_STEP: Duration = Duration::from_millis(1);
 const PARKED: Duration = Duration::from_secs(60);
 
+/// No two share a cache line.
+#[repr(align(64))]
 pub struct SocketSet {
     number: usize,
     clients: Mutex<Clients>,
