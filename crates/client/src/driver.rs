@@ -16,7 +16,7 @@ use crate::link::{Link, LinkId};
 use crate::runtime::Threads;
 use leasehold_coordinator::{Answer, Config, Coordinator, Handle, InLine, Micros, Output, Status, Step};
 use leasehold_net::BootInstant;
-use leasehold_proto::wire::{Lane, STALL, reactor_of};
+use leasehold_proto::wire::{Lane, STALL};
 use leasehold_proto::{ClusterMap, GroupId, META, NodeId, Notice, Request, Response};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -90,8 +90,6 @@ struct Inbox {
 pub(crate) struct State {
     pub coordinator: Coordinator,
     pub links: FxHashMap<LinkId, Link>,
-    /// Over how many links each node wants its work spread.
-    pub reactors: FxHashMap<NodeId, usize>,
     pub causes: Causes,
     /// Who waits for each running operation.
     pub callers: FxHashMap<Handle, Caller>,
@@ -162,7 +160,6 @@ impl Driver {
         let state = State {
             coordinator: Coordinator::new(config, map, clock.now()),
             links: FxHashMap::default(),
-            reactors: FxHashMap::default(),
             causes: Causes::default(),
             callers: FxHashMap::default(),
             stopped: FxHashMap::default(),
@@ -350,8 +347,7 @@ impl Driver {
                     if lane == Lane::Pulse {
                         self.dialer.pressure.keep_for(Duration::from_micros(state.coordinator.pressed_for()));
                     }
-                    let reactors = state.reactors.get(&node).filter(|_| lane == Lane::Work);
-                    let reactor = reactors.map_or(0, |&reactors| reactor_of(call.group, reactors));
+                    let reactor = if lane == Lane::Work { state.coordinator.reactor(node, call.group) } else { 0 };
                     wakeups.writers.extend(self.link(state, (node, lane, reactor)).push(&call));
                 }
                 Output::Done { handle, result } => {
@@ -616,7 +612,7 @@ mod tests {
         let driver = Driver::new(Config::new(1), map.into(), dialer, Vec::new(), own, Default::default()).unwrap();
         driver.start();
         driver.connect_to_replicas(META);
-        while driver.update(|state, _| state.reactors.is_empty()) {
+        while driver.update(|state, _| state.coordinator.reactor(1, 1) == 0) {
             sleep(Duration::from_millis(1)).await;
         }
         for seat in 0..100 {

@@ -146,7 +146,7 @@ async fn serve(
         let (reactors, credential) = (frames.reactors, frames.credential.clone());
         driver.post_urgent(move |state, now| {
             if (id.1, id.2) == (Lane::Work, 0) {
-                state.reactors.insert(id.0, reactors);
+                state.coordinator.set_reactors(id.0, reactors);
             }
             note(state, now, |causes| causes.connected(id.0));
         });

@@ -152,6 +152,16 @@ impl Coordinator {
         handles.into_iter().for_each(|handle| self.advance(handle));
     }
 
+    /// A node has this many reactors, each with connections of its own.
+    pub fn set_reactors(&mut self, node: NodeId, reactors: usize) {
+        self.world.router.set_reactors(node, reactors);
+    }
+
+    /// The reactor to which the group's calls to this node should go.
+    pub fn reactor(&self, node: NodeId, group: GroupId) -> usize {
+        self.world.router.reactor(node, group)
+    }
+
     pub fn stats(&self) -> Stats {
         self.world.router.stats
     }

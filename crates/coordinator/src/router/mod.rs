@@ -331,7 +331,7 @@ impl Router {
         (call.reserving, call.owed_since) = (reservation.is_some(), call.owed_since.and(Some(self.now)));
         call.tries += u32::from(!call.reserving);
         self.stats.resends += u64::from(!call.reserving && call.tries > 1);
-        self.pick_up(way);
+        self.pick_up(way, group);
         let request = reservation.unwrap_or_else(|| call.request.clone());
         let message = Call { layout: call.layout, ..Call::new(id, group, request) };
         if call.target == Target::AnyNode {

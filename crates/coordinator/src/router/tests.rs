@@ -491,11 +491,12 @@ fn a_verdict_waits_only_on_a_slow_network_or_a_busy_connection_until_a_call_a_wa
 }
 
 #[test]
-fn a_verdict_is_not_sent_for_a_call_to_another_node() {
+fn a_verdict_is_not_sent_for_a_call_to_another_reactor() {
     let mut router = told_after_prewrites(MS, MS / 2);
-    router.pick_up(2);
+    router.set_reactors(1, 2);
+    router.pick_up(1, SHARD + 1);
     assert!(router.outputs.is_empty());
-    router.pick_up(1);
+    router.pick_up(1, SHARD + 2);
     assert!(verdict_is_first(&router));
 }
 
