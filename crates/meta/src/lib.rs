@@ -265,7 +265,9 @@ impl Meta {
         if let moved @ [_, ..] = &std::mem::take(&mut leader.moved)[..] {
             leader.change_map(|map| moved.iter().for_each(|&done| placement::moved(map, done)));
         }
-        let health = Health { slow: leader.last_follower.lately_left(micros), is_calm, ..health.clone() };
+        let is_busy = leader.map.born().any(|shard| usage.may_be_busy(shard));
+        let is_settling = leader.calm.is_settling(micros, &leader.map, health) && is_busy;
+        let health = Health { slow: leader.last_follower.lately_left(micros), is_calm, is_settling, ..health.clone() };
         let (inputs, with) = ((leader.map.epoch, health.clone()), (usage.disks_known(), micros / REPLAN_MICROS));
         if leader.planned != inputs || leader.planned_with != with {
             // Who is starved changes at every look, and is no reason for a pass.

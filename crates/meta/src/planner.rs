@@ -36,7 +36,9 @@ pub struct Health {
     pub slow: Vec<NodeId>,
     /// See [`crate::calm`].
     pub is_calm: bool,
-    /// They take no part in a copy that is made only in calm times.
+    /// It is busy, and has just come through a fault. No replica moves only for the nodes' counts.
+    pub is_settling: bool,
+    /// No replica moves to them for those counts, and they take no part in a copy that is made only in calm times.
     pub starved: Vec<NodeId>,
 }
 
@@ -187,8 +189,13 @@ impl Hosts {
         let has_room = |to: &Host| if repairing { room < to.space.free } else { room < to.space.spare && !to.is_slow };
         let best = |from| {
             let fits = |to: &&Host| !replicas.contains(&to.id) && has_room(to) && !is_crowded(from, to);
-            let staying = rank(from, from);
-            let better = self.shortlist.iter().filter(fits).filter(|to| repairing || rank(from, to) < staying);
+            let (clashes, disk, zone, load) = rank(from, from);
+            let is_better = |to: &&Host| {
+                let counts_wait = || health.is_settling || health.starved.contains(&to.id);
+                let rank = rank(from, to);
+                rank < (clashes, disk, zone, 0) || rank < (clashes, disk, zone, load) && !counts_wait()
+            };
+            let better = self.shortlist.iter().filter(fits).filter(|to| repairing || is_better(to));
             better.min_by_key(|to| (room >= to.space.spare, with_twins(from, to)))
         };
         let (from, to) = if repairing {
@@ -491,6 +498,22 @@ mod tests {
         assert_eq!([4, 5].map(|id| held(&map, id)), [0, 3]);
         settle(&mut map, &Health::default());
         assert_eq!(held(&map, 4), 3);
+    }
+
+    #[test]
+    fn no_replica_moves_for_the_counts_while_the_cluster_settles_or_to_a_starved_node() {
+        let (mut map, settling) = (cluster(&["a", "b", "c"], 6), Health { is_settling: true, ..Health::default() });
+        ["a", "b", "c"].into_iter().for_each(|zone| add(&mut map, zone));
+        command(&mut map, Command::Drain { node: 3 }).unwrap();
+        settle(&mut map, &settling);
+        assert_eq!([4, 5, 6].map(|id| held(&map, id)), [0, 0, 7]);
+        settle(&mut map, &Health { starved: vec![4], ..Health::default() });
+        assert_eq!([4, 5].map(|id| held(&map, id)), [0, 3]);
+
+        add(&mut map, "d");
+        lead_from(&mut map, "d");
+        settle(&mut map, &settling);
+        assert_eq!([4, 7].map(|id| held(&map, id)), [0, 7]);
     }
 
     #[test]

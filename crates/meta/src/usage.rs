@@ -58,6 +58,11 @@ impl Usage {
         }
     }
 
+    /// Or has yet to be reported.
+    pub fn may_be_busy(&self, shard: GroupId) -> bool {
+        self.shards.get(&shard).is_none_or(|(weight, ..)| weight.calls_per_sec >= BUSY)
+    }
+
     /// The last to report it.
     pub fn leader(&self, shard: GroupId) -> Option<NodeId> {
         self.shards.get(&shard).map(|&(_, leader, _)| leader)
