@@ -47,3 +47,12 @@ fn a_lease_outlasts_a_restart_of_the_only_replica() {
 fn a_lease_behind_a_gateway_outlasts_a_restart_of_the_only_replica() {
     in_each_outage("begin remotely", KILL);
 }
+
+/// Her heartbeats take more than a packet.
+#[test]
+fn leases_are_kept_through_a_follower_whose_lane_of_snapshots_is_stuck() {
+    let script = "700 ann: lock seat/A# &\nadvance 2s\nhold snapshots to seat1\ncut ann from seat1 seat2\nadvance 8s\n\
+        deliver\nadvance 1s\n---\n";
+    let told = leasehold_sim::story::tell(script, false).script;
+    assert!(told.matches("ann: holds").count() == 700 && !told.contains("lease expired"), "{told}");
+}

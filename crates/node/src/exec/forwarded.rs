@@ -259,7 +259,7 @@ impl Executor {
         let Forwarded { notes, courier, followers, .. } = &mut self.forwarded;
         match body {
             Body::LeaseHeartbeat(it) => notes.add(io.now, (it.from, it.beat), Some(it.arrived), Some(it.arrived)),
-            Body::NotesKept(New(sent_at)) => courier.hear(notes, from, sent_at),
+            Body::NotesKept(New(sent_at)) => courier.hear(io.now, notes, from, sent_at),
             Body::Notes(New(batch)) => {
                 let NoteBatch { sent_at, heartbeats, through, .. } = *batch;
                 let through = if term == raft.term() { through.min(self.clock.now(io.now)) } else { 0 };

@@ -388,8 +388,8 @@ pub(crate) struct NoteBatch {
     pub heartbeats: Vec<LeaseHeartbeat>,
     /// With these, its leader has all that came before this.
     pub through: LeaseTime,
-    /// It takes more than a packet, or follows one that did.
-    pub is_large: bool,
+    /// It takes the lane of snapshots.
+    pub is_bulk: bool,
 }
 
 /// A coordinator's heartbeat that a replica got at `arrived`, and forwards.
@@ -471,7 +471,7 @@ impl Part {
                 Body::Append { .. } | Body::Appended { .. } | Body::Rejected { .. } => Lane::Work,
                 Body::ReadIndex { .. } | Body::ReadIndexAck { .. } => Lane::Work,
                 Body::Chunk { .. } => Lane::Bulk,
-                Body::Notes(batch) if batch.0.is_large => Lane::Bulk,
+                Body::Notes(batch) if batch.0.is_bulk => Lane::Bulk,
                 Body::Mend(message) if matches!(**message, mend::Message::Piece(_)) => Lane::Bulk,
                 _ => Lane::Pulse,
             },

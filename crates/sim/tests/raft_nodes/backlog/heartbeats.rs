@@ -147,3 +147,32 @@ fn a_leader_that_has_stood_still_reads_all_that_was_noted_meanwhile_before_it_ex
     assert_eq!(cluster.replica(1, SHARD).map(|it| (it.role, it.term)), Some((Role::Leader, term)));
     assert!(!cluster.events.iter().any(|(_, event)| matches!(event, Event::Ended { .. })), "a live lease has ended");
 }
+
+/// The holder reaches only node 3, whose notes are lost for 3.5 s. Returns whether its lease of 2 s has ended.
+fn ends_while_notes_are_lost(is_last_follower: bool) -> bool {
+    let mut cluster = Cluster::new(1);
+    cluster.has(1, "seat");
+    if is_last_follower {
+        cluster.kill(2);
+    }
+    cluster.pass(2_000);
+    cluster.has(1, "seat");
+    let lock = first_lock_for(&mut cluster, 1, 0, "seat", 2_000);
+    cluster.wait_for(100, |cluster| matches!(cluster.replies.get(&lock), Some(Response::Granted(_))));
+    let since = cluster.reading;
+    for ms in 0..4_500 {
+        if ms % 400 == 25 {
+            let (reading, numbers) = (cluster.reading, vec![0]);
+            let noted = vec![(Noted { since, from: reading }, vec![0])];
+            send_heartbeat(&mut cluster, 3, Heartbeat { coordinator: 2, reading, numbers, noted, capped: Vec::new() });
+        }
+        cluster.step();
+        cluster.in_flight.retain(|it| ms >= 3_500 || it.shard_messages_and_heartbeats().1 == 0);
+    }
+    cluster.events.iter().any(|(_, event)| matches!(event, Event::Ended { .. }))
+}
+
+#[test]
+fn a_leader_waits_for_notes_that_do_not_arrive_unless_it_has_left_their_follower_behind() {
+    assert_eq!([true, false].map(ends_while_notes_are_lost), [false, true]);
+}
