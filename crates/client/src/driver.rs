@@ -348,7 +348,13 @@ impl Driver {
                         self.dialer.pressure.keep_for(Duration::from_micros(state.coordinator.pressed_for()));
                     }
                     let reactor = if lane == Lane::Work { state.coordinator.reactor(node, call.group) } else { 0 };
-                    wakeups.writers.extend(self.link(state, (node, lane, reactor)).push(&call));
+                    let link = self.link(state, (node, lane, reactor));
+                    wakeups.writers.extend(link.push(&call));
+                    // Its lane is first dialled when things are slow, and a handshake takes several round trips.
+                    if lane == Lane::Pulse && matches!(call.request, Request::Heartbeat(_)) && !link.is_connected() {
+                        let open = state.links.iter_mut().find(|(id, link)| id.0 == node && link.is_connected());
+                        wakeups.writers.extend(open.and_then(|(_, link)| link.push(&call)));
+                    }
                 }
                 Output::Done { handle, result } => {
                     let result = result.map_err(|error| state.causes.explain(error));
@@ -485,13 +491,20 @@ mod tests {
         lock: Notify,
         backlog: AtomicBool,
         round_trip: AtomicBool,
+        /// It never ends the handshake of a connection for heartbeats.
+        is_slow_to_greet: bool,
     }
 
     /// A leader that keeps a lock call waiting.
     async fn serve(mut socket: TcpStream, seen: Arc<Seen>) -> std::io::Result<()> {
         let (mut input, mut output) = (Vec::new(), Vec::new());
-        while Hello::decode(&input)?.map(|(_, length)| input.drain(..length)).is_none() {
+        while Hello::decode(&input)?.is_none() {
             socket.read_buf(&mut input).await?;
+        }
+        let (hello, length) = Hello::decode(&input)?.unwrap();
+        input.drain(..length);
+        if hello.lane == Lane::Pulse && seen.is_slow_to_greet {
+            std::future::pending::<()>().await;
         }
         output.extend(Hello::new(1, Some(1), Lane::Work).frame());
         loop {
@@ -677,8 +690,9 @@ mod tests {
     }
 
     /// The client has one thread, and `load` gives it a minute of [`work`].
-    async fn heartbeats_pass(load: impl FnOnce(&Arc<Driver>, Arc<Seen>, Done)) {
-        let (listener, seen) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Arc::new(Seen::default()));
+    /// Its transaction waits for a lock.
+    async fn with_a_lease(seen: &Arc<Seen>) -> Arc<Driver> {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let nodes = vec![(listener.local_addr().unwrap().to_string(), String::new())];
         let node = seen.clone();
         tokio::spawn(async move {
@@ -700,7 +714,23 @@ mod tests {
             );
         });
         seen.lock.notified().await;
+        driver
+    }
 
+    #[tokio::test]
+    async fn heartbeats_do_not_wait_for_the_handshake_of_their_own_connection() {
+        let seen = Arc::new(Seen { is_slow_to_greet: true, backlog: true.into(), ..Seen::default() });
+        let _driver = with_a_lease(&seen).await;
+        let deadline = Instant::now() + Duration::from_secs(20);
+        while !seen.round_trip.load(Relaxed) {
+            assert!(Instant::now() < deadline, "no heartbeat has echoed the answer to another");
+            sleep(Duration::from_millis(10)).await;
+        }
+    }
+
+    async fn heartbeats_pass(load: impl FnOnce(&Arc<Driver>, Arc<Seen>, Done)) {
+        let seen = Arc::new(Seen::default());
+        let driver = with_a_lease(&seen).await;
         let (done, passed) = oneshot::channel();
         load(&driver, seen, done);
         let passed = passed.await.unwrap();
