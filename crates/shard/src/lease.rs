@@ -15,6 +15,7 @@
 //! they lapse together, in the turn of the renewals.
 
 use super::early_renewals::EarlyRenewals;
+use super::first_copies::FirstCopies;
 use super::outbox::Outbox;
 use super::status::Questions;
 use super::table::effect::Effect;
@@ -60,6 +61,7 @@ const OTHER_ERA_MS: u64 = 1 << 31;
 #[derive(Default)]
 pub struct Leases {
     pub early: EarlyRenewals,
+    pub copies: FirstCopies,
     last_tick: LeaseTime,
     /// A leader that waits for its last follower gets no ticks, but it runs, and reads its sockets.
     ran_at: LeaseTime,
@@ -209,10 +211,14 @@ impl Leases {
         arrived: LeaseTime,
     ) -> Vec<TxnId> {
         let (mut renewed, mut others) = (BTreeMap::<(u64, LeaseTime), Vec<u64>>::new(), Vec::new());
+        let mut proven = Vec::new();
         for (Noted { since, from }, txn) in beat.noted() {
             let from = from.min(arrived);
-            if table.lease_mut(txn).is_some_and(|lease| since <= lease.deadline && lease.renew(from)) {
-                renewed.entry((txn.coordinator, from)).or_default().push(txn.number);
+            if let Some(lease) = table.lease_mut(txn)
+                && since <= lease.deadline
+                && lease.renew(from)
+            {
+                proven.push((txn, from, lease.deadline));
             }
         }
         let mut ahead = beat.listed().map(|(_, txn)| txn);
@@ -240,6 +246,12 @@ impl Leases {
             let from = from(lease.ms);
             // Followers pass on copies. A copy's answer follows the entry of the first.
             if lease.renew(from) {
+                renewed.entry((txn.coordinator, from)).or_default().push(txn.number);
+            }
+        }
+        // Most have just been renewed further.
+        for (txn, from, deadline) in proven {
+            if table.lease_mut(txn).is_some_and(|lease| lease.deadline == deadline) {
                 renewed.entry((txn.coordinator, from)).or_default().push(txn.number);
             }
         }

@@ -16,6 +16,7 @@ mod actions;
 mod damage;
 mod early_renewals;
 mod errands;
+mod first_copies;
 mod flat_table;
 pub mod frozen;
 mod history;

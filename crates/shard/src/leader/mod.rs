@@ -521,7 +521,8 @@ impl Leader {
             return Ok(());
         }
         self.counters.heartbeats += 1;
-        let unrenewed = self.leases.renew(&mut self.state.table, &mut self.questions, &beat, arrived.min(cx.now));
+        let arrived = self.leases.copies.arrival(cx.now, from.id, &beat, arrived.min(cx.now));
+        let unrenewed = self.leases.renew(&mut self.state.table, &mut self.questions, &beat, arrived);
         let (present, absent): (Vec<_>, _) = unrenewed.into_iter().partition(|&it| self.state.table.get(it).is_some());
         let mut ended = Vec::new();
         match self.find_ended(cx, present, &mut ended)? {

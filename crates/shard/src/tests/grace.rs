@@ -66,3 +66,22 @@ fn an_unread_heartbeat_puts_off_only_the_leases_that_it_may_renew() {
     });
     assert_eq!(is_open, [true, false]);
 }
+
+#[test]
+fn a_heartbeat_that_comes_through_every_replica_with_its_proof_is_logged_once() {
+    let logged = |copies: u64, has_proof: bool| {
+        let mut rig = Rig::new();
+        (0..100).for_each(|number| rig.send(1, Request::Lock(rig.lock_request(txn(number, 0), Vec::new(), Wait::No))));
+        rig.advance(2_000);
+        let (reading, numbers) = (rig.now, Vec::from_iter(0..100));
+        let noted = Vec::from_iter(has_proof.then(|| (Noted { since: reading, from: reading - 500 }, numbers.clone())));
+        let beat = Heartbeat { coordinator: 1, reading, numbers, noted, capped: Vec::new() };
+        rig.now += 100;
+        for late in 0..copies {
+            rig.with(|shard, cx| shard.heartbeat(cx, reply_to(9), beat.clone(), reading + late)).unwrap();
+        }
+        rig.flush().entry.expect("it renews them").len()
+    };
+    assert!(logged(1, false) > 100);
+    assert_eq!([logged(3, false), logged(1, true)], [logged(1, false); 2]);
+}
