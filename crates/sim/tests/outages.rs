@@ -56,3 +56,11 @@ fn leases_are_kept_through_a_follower_whose_lane_of_snapshots_is_stuck() {
     let told = leasehold_sim::story::tell(script, false).script;
     assert!(told.matches("ann: holds").count() == 700 && !told.contains("lease expired"), "{told}");
 }
+
+#[test]
+fn a_dead_holders_lock_is_freed_beside_an_only_follower_that_keeps_restarting() {
+    let script = "own machines\nann: lock seat/A1\nbob: lock seat/A1 wait:100s\npower off seat3\nadvance 3s\npause ann\n\
+        6 times: kill seat2 &; advance 1200ms; restart seat2 &; advance 1200ms\n---\n";
+    let told = leasehold_sim::story::tell(script, false).script;
+    assert!(told.contains("bob: holds"), "{told}");
+}

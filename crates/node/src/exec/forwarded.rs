@@ -42,6 +42,17 @@ fn has_couriers(io: &Io) -> bool {
     io.map.has(9)
 }
 
+fn add_moment(moments: &mut VecDeque<u64>, micros: u64) {
+    if moments.front().is_none_or(|last| micros >= last + MOMENT) {
+        moments.truncate(MOMENTS);
+        moments.push_front(micros);
+    }
+}
+
+fn a_grace_ago(moments: &VecDeque<u64>, micros: u64, now: LeaseTime) -> LeaseTime {
+    moments.get(MOMENTS).map_or(0, |since| now.saturating_sub((micros - since).div_ceil(MS)))
+}
+
 #[derive(Default)]
 pub(super) struct Forwarded {
     notes: Notes,
@@ -66,6 +77,8 @@ pub(super) struct Forwarded {
     back_at: Option<u64>,
     /// The last moments at which its group had a leader, the newest first.
     in_touch: VecDeque<u64>,
+    /// The last of those at which it led itself, and so was sent every note.
+    in_office: VecDeque<u64>,
     /// The last of those that ended an outage.
     outage_ended_at: Option<u64>,
     voted_at: u64,
@@ -89,15 +102,12 @@ impl Forwarded {
         if std::mem::take(&mut self.is_ending_outage) || voted_at > last.unwrap_or(0) && micros > voted_at + OUTAGE {
             self.outage_ended_at = Some(micros);
         }
-        if last.is_none_or(|last| micros >= last + MOMENT) {
-            self.in_touch.truncate(MOMENTS);
-            self.in_touch.push_front(micros);
-        }
+        add_moment(&mut self.in_touch, micros);
     }
 
     /// Since then it has been in touch for a whole grace.
     fn collected(&self, micros: u64, now: LeaseTime) -> LeaseTime {
-        self.in_touch.get(MOMENTS).map_or(0, |since| now.saturating_sub((micros - since).div_ceil(MS)))
+        a_grace_ago(&self.in_touch, micros, now)
     }
 
     pub fn follows_outage(&self) -> bool {
@@ -139,7 +149,7 @@ impl Forwarded {
         let held = self.followers.first_held(raft, (io.now, now), self.collects_since, outage_ended_at);
         self.first_awaited = self.first_awaited.into_iter().chain(held).min();
         if has_couriers(io) && !self.followers.has_witness(raft, io.now) {
-            self.all_in_through = 0;
+            self.all_in_through = a_grace_ago(&self.in_office, io.now, now);
         }
         // While it stood still it could hear no replica, and no coordinator could tell it what the others had noted.
         if let Some(&since) = self.in_touch.get(MOMENTS).filter(|&&since| since >= self.woke_at && has_couriers(io)) {
@@ -208,6 +218,9 @@ impl Executor {
         }
         if raft.is_led(io) {
             self.forwarded.collect(io.now, raft.voted_at());
+            if raft.is_leader() {
+                add_moment(&mut self.forwarded.in_office, io.now);
+            }
         }
     }
 
