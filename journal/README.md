@@ -74,6 +74,7 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 - [cost-of-a-change-of-leader](cost-of-a-change-of-leader.md): Each step of a transfer and an election, timed.
 - [a-starved-last-follower](a-starved-last-follower.md): A slow last follower answers before it applies, relays nothing, and is replaced.
 - [a-lost-zone](a-lost-zone.md): A leader waits for its last follower, and what a lost zone sets off is paced.
+- [two-replicas-left](two-replicas-left.md): The healthier of two remaining replicas leads, also as the third returns.
 - [handoffs-on-a-saturated-machine](handoffs-on-a-saturated-machine.md): Slow transfers keep clear of handoffs, and a slow election is no outage.
 - [excuses-for-p4](excuses-for-p4.md): Which late handoffs the judges excuse, and why.
 - [strictness-of-tests](strictness-of-tests.md): A second reader's check of the tests that were changed in this round.

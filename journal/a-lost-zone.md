@@ -1,6 +1,6 @@
 # A lost zone
 
-It amends [a-starved-last-follower.md](a-starved-last-follower.md) and [leaders-follow-capacity.md](leaders-follow-capacity.md). [The manual](../docs/replication.md#a-slow-last-follower) has today's rules.
+It amends [a-starved-last-follower.md](a-starved-last-follower.md) and [leaders-follow-capacity.md](leaders-follow-capacity.md). [two-replicas-left.md](two-replicas-left.md) amends it, and [the manual](../docs/replication.md#a-slow-last-follower) has today's rules.
 
 ## The problem
 
@@ -63,8 +63,6 @@ So they follow real spells, of which over half soon end. I changed nothing.
 
 ## Open
 
-- With three nodes a leader hears no other node, so it resigns after 0.3 s as before.
-- A leader that is cut off from its two followers, but not from other nodes, keeps its coordinators for 2 s more if the third replica returns just then.
 - `status` shows a shard as serving for up to 2.3 s after its last follower has died.
 - At one copy in 3 s, the last of a starved node's six shards waits 15 s for its turn.
 - No node knows another's size. A large cluster's meta replica now stays until its delay is 60 ms, and may then still go to a smaller machine.
