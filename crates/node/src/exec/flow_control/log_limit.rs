@@ -65,7 +65,7 @@ mod tests {
         };
         assert_eq!(calls_after(100, 900), None);
         assert!(calls_after(1, 1_100).is_some_and(|calls| (4_900..=5_000).contains(&calls)));
-        assert_eq!(calls_after(100, 1_100), Some(64));
+        assert_eq!(calls_after(200, 1_100), Some(64));
         assert_eq!(calls_after(400, 900), None);
     }
 }
