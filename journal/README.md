@@ -252,6 +252,7 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 - [fleet-8](fleet-8.md): 0.5.0 on a third of the fleet, and on all of it.
 - [fleet-9](fleet-9.md): the whole fleet again, once late is no longer taken for lost.
 - [cost-of-0.4.1](cost-of-0.4.1.md): What the fixes after 0.4.0 cost the sale night.
+- [heartbeats-wait-for-a-handshake](bugs/heartbeats-wait-for-a-handshake.md): The likeliest cause of the fleet's eight lost leases.
 - [seeds-that-fail](bugs/seeds-that-fail.md): The cause of each seed of `sick`, `stormy` and `regions` that failed, and those that are open.
 - [handoff-on-nodes-that-are-behind](bugs/handoff-on-nodes-that-are-behind.md): A question that seems to be in line goes round a cut too late, and what a cure costs.
 - [deaf-replica-puts-elections-off](bugs/deaf-replica-puts-elections-off.md): Between regions, a replica that could only send kept the other two from electing a leader.

@@ -15,9 +15,10 @@ From format 9:
 
 1. **One peer.** A follower's notes go to its leader. A replica without a leader, and a leader whose commits are late, give theirs to one peer, so that two replicas have them. That leader leaves out what a follower has sent it.
 2. **One batch.** The next leaves when the last is confirmed. It takes a twelfth of the notes, or 32 KiB of memory if that is more. A note that waits is replaced by its coordinator's later ones.
-3. **Another lane.** A batch of more than a packet takes the lane of snapshots.
+3. **Another lane.** A batch of more than a packet takes the lane of snapshots. If a question on Raft's lane passes it by 0.3 s, it is sent again, and batches keep to Raft's lane for 5 s. That is the one copy of what may still be queued.
 4. **A word.** Each answer to Raft's heartbeats says up to when the leader has this follower's notes, and whether more are waiting.
 5. **The leader goes by those words.** Waiting notes put off the leases that they might save. And the grace after an outage spares no lease whose notes are all in.
+6. **One renewal.** All copies of a heartbeat count from the first to arrive, and a proof is not logged if its own heartbeat renews further. This needs no format.
 
 ## Why P5 holds
 
@@ -29,7 +30,7 @@ A lease must not end while a replica that has not been left behind has a note th
 | A later heartbeat has replaced it | That one says what was noted before it, and inherits the time since which the first was owed |
 | A new leader | Every replica sends all again, and its word is zero until it has |
 | The replica that noted it fails | The peer has it. Any majority has one of the two, so the new leader has it or waits for it |
-| Earlier terms count towards the long grace | Only while a follower answers that has not just restarted. It is one of the two, or the leader is |
+| Earlier terms count towards the long grace | Only while a follower answers that has not just restarted. It is one of the two, or the leader is. Otherwise only the moments count in which this replica led |
 | A replica has restarted, and lost its notes | Its word ends no grace until it has been in touch for 1.5 s. By then coordinators have told it again |
 | A follower has just woken | Its word ends no grace for 50 ms, in which it reads its sockets |
 | A replica is silent | It is passed over only after a whole grace of silence, in this term, during which the leader did not stand still |
@@ -52,6 +53,31 @@ In the simulator. The restart is that of `a_shard_comes_back_from_a_restart_on_l
 | As 0.5.0 | 5, 0, 0, 0, 0, 0, 0 |
 | **This design** | 19, 20, 20, 18, 15, 19, 26 |
 | And a rest of three round trips after each batch | 20, 20, 21, 16, 18, 19, 18. Not kept |
+
+On real processes, without the single renewal, on a machine with a load average of 20 to 45 on 8 cores:
+
+| Scene | 0.5.0, as its tester reported | Now |
+|---|---|---|
+| The only follower stops for 1.8 s in every 1.95. Four handoffs, on a lease of 5 s | Up to 18 s | 4.4 to 5.6 s, in one run |
+| 150,000 open transactions on links of 8 Mbit/s, and a restart of all. Writes of 300 in seconds 20 to 50 | 0 | 275 in a tester's run, and **10** in mine. A third run was whole after 11 s |
+
+That third run showed where the bytes went: the connections for entries carried up to three times what the notes did. Each copy of a heartbeat had renewed by a few milliseconds more, and so had its proof.
+With one renewal that scene had 276 writes of 300 and a handoff of 3 s, in one run. The simulated restart also heals on links of 450 kB/s.
+
+**No gain for a restart at the peak.** That is `a_large_fleet_comes_back_from_a_restart_at_its_peak`, where processors are short and links are not. Its own seed failed before the single renewal, and passes with it, which may be chance.
+
+| Commits in seconds 14 and 15, of 1,600 offered | Seeds 1 to 7 |
+|---|---|
+| Notes as in 0.5.0, with one renewal | 1,700, 1,659, 1,632, 1,798, 1,785, 1,593, 1,976 |
+| This design | **332**, 1,644, 1,486, 1,811, 1,811, 1,586, 1,785 |
+| And 0.1 s between batches, seeds 4 to 7 | 1,653, 1,724, 1,661, 1,793. Not kept |
+
+In seed 1 leaders keep moving, 56 times, until two nodes lead five shards each and others none. I did not find out whether the batches make that likelier.
+
+## Wrong guesses
+
+- **That a follower which has just restarted should stop the long grace from counting.** An independent tester (a model) restarted the only follower every 2.4 s, and a dead holder's lock never came free. A leader's own moments now always count: `a_dead_holders_lock_is_freed_beside_an_only_follower_that_keeps_restarting`.
+- **That a trial of the link would find a stuck lane.** It tests the lane of work. With only the lane of snapshots stuck, 700 live leases ended: `leases_are_kept_through_a_follower_whose_lane_of_snapshots_is_stuck`.
 
 ## Tried, or thought through, and not kept
 
