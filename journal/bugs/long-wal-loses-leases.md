@@ -21,6 +21,18 @@ That is enough to answer a heartbeat as a replica without a leader does, and eac
 The answer needs no proof of the disk, since it renews nothing. A lease still counts from the heartbeat's arrival, so P4 and P6 stand.
 
 **What I got wrong.** A hello that came before the last segment had been read stayed unanswered, until its caller dialled again. The tester's script still lost one lease of 12.
+With that fixed it lost none, in one run whose starts took 6.1 and 6.5 s.
+
+**Where a start's time goes.** The WAL is written past the page cache, so a start reads it from the disk. A script read 48 cold files of 8 MiB three times, on a busy machine.
+
+| Reading 400 MB | Seconds | Of those, computing |
+|---|---|---|
+| One file after another | 0.42 to 0.54 | 0.21 to 0.26 |
+| With four threads | 0.28 to 0.38 | 0.23 to 0.28 |
+| From the page cache | 0.23 to 0.24 | |
+
+So a start now reads four segments ahead. **That has shown no gain in the node itself:** the script's starts took about 6 s before and after, on a machine with several times more work than cores. A disk at its limit of bytes a second gains nothing.
+Nor does a start explain a slow recovery under load. On 66 nodes every shard served 3 s after a kill of all, and no lease was lost. But commits ran at half their rate for 5 s, and the cluster was whole only after 19 s. It had also [begun needless moves](../parting-twins.md#more-rules-for-copies).
 
 **What is left.** Heartbeats are not heard while the process is down, or before it has read one segment of 8 MiB. A machine that has booted has no lease clock, so its notes prove nothing until it hears a peer.
 
