@@ -185,7 +185,9 @@ fn goes_on_after_the_holders_move(reaches_meta: bool) -> bool {
     pass_without(&mut cluster, if reaches_meta { "wish: Cancel" } else { "wish: " });
     cluster.kill(holder);
     pass_without_cancellations(&mut cluster);
-    let went_on = cluster.leader(SHARD).is_some();
+    // The third may lead alone for a while, as it waits for the holder.
+    let [givers_term, thirds_term] = [giver, third].map(|id| cluster.replica(id, SHARD).unwrap().term);
+    let went_on = cluster.leader(SHARD).is_some() && givers_term == thirds_term;
 
     cluster.kill(third);
     cluster.kill(giver);
