@@ -123,6 +123,7 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 - [reactors](reactors.md): A node divides its shards among reactor threads.
 - [io-threads](io-threads.md): Under load, other threads take clients' sockets and row lookups.
 - [a-nodes-wake-ups](a-nodes-wake-ups.md): Fewer I/O threads, reading ahead for one store, and the paces that lost.
+- [small-nodes-again](small-nodes-again.md): Clients connect to each of a small node's reactors, which wins back its checkouts.
 - [cold-leaders](cold-leaders.md): Why later nights began worse, and how a new leader's values come back to the page cache.
 - [rounds-and-wake-ups](rounds-and-wake-ups.md): Fewer rounds and wake-ups between the socket and the shard.
 - [shard-data-path](shard-data-path.md): Less time and fewer allocations in a shard.
