@@ -17,14 +17,14 @@ taskset -c 0-13 leasehold bench payment --clients 60 --secs 6 --warm-up 1
 
 ## The cause
 
-The variants are 07ba3f9f with [`socket-knobs.patch`](patches/socket-knobs.patch). Processor time is all nodes' for each checkout.
+The variants are 194d7cdf with [`socket-knobs.patch`](patches/socket-knobs.patch). Processor time is all nodes' for each checkout.
 
 | | `checkout` | µs |
 |---|---|---|
 | 0.4.1 | 65,046, 60,438, 58,031 | 114-127 |
 | 90367fac, before the sockets left the reactors | 63,618, 61,147, 61,680 | 117-121 |
 | 9648d5ff, soon after | 53,907, 60,393, 52,907 | 117-133 |
-| 07ba3f9f | 50,118, 48,740, 50,680 | 154-161 |
+| 194d7cdf | 50,118, 48,740, 50,680 | 154-161 |
 | Without I/O threads | 56,176, 54,396, 51,878 | 124-136 |
 | Without their lookups | 54,437, 58,708, 54,676 | 127-141 |
 | Without pacing | 53,144, 53,840, 55,968 | 151-160 |
@@ -62,7 +62,7 @@ The gauges won all six pairs of checkouts, by 5%. The third change won five, by 
 | Without a connection to each reactor | `checkout` | `payment` |
 |---|---|---|
 | 0.4.1 | 74,561, 63,886, 60,589 | 14,886, 14,756, 14,299 |
-| 07ba3f9f | | 12,362, 12,880, 12,613 |
+| 194d7cdf | | 12,362, 12,880, 12,613 |
 | I/O threads with no lookups, and reactors that are not paced | 54,078, 56,020, 51,284 | |
 | The second reactor writes its own replies | 52,932, 52,457, 52,535 | 13,082, 12,974, 12,606 |
 | Each reactor has half of the sockets | 56,408, 55,978, 53,241 | |
