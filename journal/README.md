@@ -146,6 +146,7 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 - [one-rule-refuses](one-rule-refuses.md): Which rule refused beside a slow node, and why only the tolerance does now.
 - [refused-as-it-comes](refused-as-it-comes.md): Which rules refused backlogs on the fleet, and how a first lock keeps its lease in line.
 - [nothing-twice](nothing-twice.md): An empty append finds a loss, and one window for each peer paces old entries and snapshots.
+- [coordinators-as-witnesses](coordinators-as-witnesses.md): The clock readings in first locks tell a leader that its own link is clear.
 - [whose-queue](whose-queue.md): A leader's window shrinks for a moment to tell a late follower from a full link.
 - [late-is-not-lost](late-is-not-lost.md): Why a restarted fleet stayed collapsed, and what a starved client asks.
 - [admission](admission.md): The earlier controllers, and why coordinators refuse work themselves.

@@ -42,7 +42,7 @@ One run each, on three cores of a machine with a load of 70 to 130.
 
 ## Open
 
-- A round trip that grows to 0.4 s still costs refusals, for 8 s or more. A step to 0.3 s cost none. Calls then take 2 s, and a dip adds to that. The coordinator's own window is a second suspect: it shrinks for 6 s before it gives up, and was not changed.
+- A round trip that grew to 0.4 s still cost refusals. [That was the coordinator's own window](coordinators-as-witnesses.md), and is fixed.
 - A round trip over 0.5 s longer than usual is never taken for lateness.
 - Only the same reactor's groups count as neighbours. With a reactor for each shard, a full link that several share may be taken for lateness until entries back up in the sockets. The simulated scenes had one reactor.
 - A window that is inherited at its least, or whose shard never carried more, has nothing to compare with.

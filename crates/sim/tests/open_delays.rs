@@ -114,3 +114,18 @@ fn a_congested_leader_is_replaced_on_time_between_distant_zones_that_may_all_lea
     assert!(is_on_time(" led:z0,z1"));
     assert!(is_on_time(""), "the failover is late");
 }
+
+/// journal/coordinators-as-witnesses.md
+#[test]
+#[should_panic(expected = "the shard refuses")]
+fn a_shard_refuses_nobody_although_its_only_follower_stays_over_half_a_second_late() {
+    let [late, very_late] = [300, 700].map(|round_trip_ms| {
+        let mut crowd = Crowd::on_three_nodes(1, 4, 1, AMPLE);
+        crowd.power_off_follower();
+        crowd.run(3_000, 500, 100);
+        crowd.delay_other_follower(round_trip_ms);
+        crowd.run(10_000, 500, 100).refused
+    });
+    assert_eq!(late, 0);
+    assert_eq!(very_late, 0, "the shard refuses");
+}
