@@ -49,12 +49,14 @@ Two true overloads of 18 s. They ran before the last changes to the rules, and w
 | Weighing calls by their bytes, as coordinators do | Locks are small and commits large, so the mean let in three times the locks. The second overload made 4,452 commits and not 8,092. The leader's lighter weight errs on the safe side |
 | A limit with room for 0.25 s of calls, and not 0.5 | 922 refused in the stalls at 60% steal |
 | Believing readings while a window holds locks back | Their wait for it passed for a queue on the link, and calls were relayed through the full follower |
+| With headroom, a window that only keeps its floor | It latched when a sale opened: no dip found the higher load. It now grows while the followers keep up |
+| Letting the readings rule out a short queue | They are too coarse. A leader that was short of packets relayed too little, and 31 were refused as it left a full host |
 | Removing the rule for starved followers | A follower that could not carry the log was replaced later, so it stays |
 
 I expected the leader's window to be the main cause. It was the coordinator's.
 
 ## Open
 
-- A steady round trip that is over 0.5 s longer than usual is still taken for a queue.
+- A steady round trip of over a second passes for a follower that cannot carry the log. One of 0.7 s cost no refusal at 500 transactions a second, but no dip takes over 0.5 s for lateness.
 - A shard that gets no first locks, or whose coordinators all go through followers, has no witnesses. It has only the dip.
 - Headroom counts for 5 s, so a follower's link that narrows just after a burst is found that much later.

@@ -8,6 +8,6 @@
 
 **Tests.** `a_shard_refuses_nobody_while_its_only_follower_becomes_very_late`, and the three that follow it. The case with both followers has none: in the simulator their leader is replaced, and nobody was refused before the fix either.
 
-**Open.** A follower that stays over 0.5 s late still costs refusals: `a_shard_refuses_nobody_although_its_only_follower_stays_over_half_a_second_late`.
+**Open.** A follower that stays over a second late still costs refusals: `a_shard_refuses_nobody_although_its_only_follower_stays_over_a_second_late`.
 
 The same tester saw catching up take 18–26 s under 60–100 ms of jitter, and once over 40 s, where 0.5.0 took 10–17 s. That is a cost of [one window for each peer](../nothing-twice.md), and was not traced.

@@ -118,8 +118,8 @@ fn a_congested_leader_is_replaced_on_time_between_distant_zones_that_may_all_lea
 /// journal/coordinators-as-witnesses.md
 #[test]
 #[should_panic(expected = "the shard refuses")]
-fn a_shard_refuses_nobody_although_its_only_follower_stays_over_half_a_second_late() {
-    let [late, very_late] = [300, 700].map(|round_trip_ms| {
+fn a_shard_refuses_nobody_although_its_only_follower_stays_over_a_second_late() {
+    let [late, very_late] = [700, 1_200].map(|round_trip_ms| {
         let mut crowd = Crowd::on_three_nodes(1, 4, 1, AMPLE);
         crowd.power_off_follower();
         crowd.run(3_000, 500, 100);

@@ -109,12 +109,14 @@ impl Dips {
     }
 
     /// Ends a period of a dip. `quickest` is the round trip without any queue or lateness.
-    pub fn end_if_drained(&mut self, quickest: u64) -> Option<Lateness> {
+    pub fn end_if_drained(&mut self, quickest: u64, is_link_clear: bool) -> Option<Lateness> {
         let [left, before] = [0, STRETCH].map(|at| longest(&self.recent[at..][..STRETCH]).saturating_sub(quickest));
         // Coordinators hear of it after one round trip, and their earlier calls have left the link after another.
         let has_lasted =
             *self.lasted.insert(self.lasted? + 1) >= STRETCH as u64 + (2 * left.min(LONGEST)).div_ceil(PERIOD);
-        let is_falling = 4 * left < 3 * before;
+        // A late follower's may swing. Otherwise one that has just halved is a queue that has just gone.
+        let has_halved = 2 * self.recent[0].on_link.saturating_sub(quickest) < left;
+        let is_falling = 4 * left < 3 * before || has_halved && !is_link_clear;
         if left > FULL / 2 && (!has_lasted || is_falling) {
             return None;
         }

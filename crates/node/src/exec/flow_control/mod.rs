@@ -32,7 +32,7 @@ use log_limit::LogLimit;
 use open_calls::OpenCalls;
 use rand::Rng;
 use spread::{CROWD, Condition, STARVED_HOP, Spread, machine_leads_another};
-use window::{FULL, MOST_WAITED, Window, least_bytes};
+use window::{FULL, LONGEST, MOST_WAITED, Window, least_bytes};
 
 /// How often a leader looks at its load.
 const PERIOD: u64 = 100 * MS;
@@ -209,14 +209,16 @@ impl FlowControl {
         // A full link has a window of its own.
         let waited = if self.window.is_set() && !self.is_link_clear() { 0 } else { waited };
         self.log_limit.adjust(self.window.offered(), waited, least_bytes(self.coordinators()));
-        self.window.has_late_followers =
-            self.is_link_clear() && self.headroom.is_shown(io.now) || raft.has_only_starved_followers(io.now);
+        self.window.is_link_clear = self.is_link_clear();
+        let has_headroom = self.is_link_clear() && self.headroom.is_shown(io.now);
+        self.window.may_grow = has_headroom && waited < LONGEST && self.log_limit.of_each(1).is_none();
+        self.window.has_late_followers = has_headroom || raft.has_only_starved_followers(io.now);
         self.window.adjust(io.now, self.coordinators(), logged, raft.lag(io));
-        // A last follower is likelier to be late itself than two at once.
-        let is_own =
-            self.callers.share_a_queue(self.window.queue_delay()).unwrap_or(raft.last_follower(io.now).is_none());
+        // A last follower is likelier to be late itself than two at once. And readings are too coarse to rule out a short queue.
+        let (on_link, has_both) = (self.window.queue_delay(), raft.last_follower(io.now).is_none());
+        let is_own = has_both && on_link <= FULL || self.callers.share_a_queue(on_link).unwrap_or(has_both);
         // Followers spare a link packets, but no bytes.
-        let delay = io.admission.delay().max(if is_own && !is_bulky { self.window.queue_delay() } else { 0 });
+        let delay = io.admission.delay().max(if is_own && !is_bulky { on_link } else { 0 });
         let followers: Vec<_> = raft.voting_followers().map(|follower| follower.id).collect();
         self.spread.seat(io.id, &followers);
         if io.tuning.shuffles_coordinators && io.rng.random_ratio(1, 10) {

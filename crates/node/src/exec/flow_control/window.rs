@@ -68,6 +68,10 @@ pub struct Window {
     /// What the lesser of those two has on its way, at the latest round trip.
     usual_load: u64,
     pub has_late_followers: bool,
+    /// The leader's own link has no queue.
+    pub is_link_clear: bool,
+    /// The followers have carried more than the load, and are keeping up.
+    pub may_grow: bool,
 }
 
 fn lower(least: &mut Option<u64>, sample: u64) {
@@ -206,6 +210,10 @@ impl Window {
                 Some(carried.max(least))
             }
             None => None,
+            // The load may have risen, and no dip would find that out.
+            Some(bytes) if self.is_full() && self.may_grow => {
+                Some((bytes.max(self.usual_load) * 9 / 8).min(u32::MAX.into()))
+            }
             Some(bytes) if self.is_full() => Some(bytes.min(carried).max(least)),
             // It is lifted once it is a second's calls, and so holds nobody back.
             Some(bytes) => Some(bytes + bytes / if self.excess[0] > FULL / 2 { 16 } else { 8 })
@@ -219,7 +227,7 @@ impl Window {
             let may_be_queue = self.queue_delay() > FULL / 2 && !self.has_late_followers;
             self.dips.begin_if_due(may_be_queue, self.without_queue.0);
         } else if let Some(Lateness { round_trip, calls }) =
-            self.dips.end_if_drained(self.quickest_of_late()).filter(|_| !is_backed_up)
+            self.dips.end_if_drained(self.quickest_of_late(), self.is_link_clear).filter(|_| !is_backed_up)
         {
             (self.late, self.set_for, self.lately, self.excess) = (round_trip, Some(round_trip), calls, [0; 2]);
             (self.total_bytes, self.has_helped) = (self.total_bytes.max(Some(on_the_way(calls, round_trip))), false);
