@@ -51,6 +51,7 @@ Two true overloads of 18 s. They ran before the last changes to the rules, and w
 | Believing readings while a window holds locks back | Their wait for it passed for a queue on the link, and calls were relayed through the full follower |
 | With headroom, a window that only keeps its floor | It latched when a sale opened: no dip found the higher load. It now grows while the followers keep up |
 | Letting the readings rule out a short queue | They are too coarse. A leader that was short of packets relayed too little, and 31 were refused as it left a full host |
+| Lifting the limit once it has room for 2 s of calls | It was still holding back rows of 5 kB, whose flood made answers wait for 5 s. It now grows to 16 s |
 | Removing the rule for starved followers | A follower that could not carry the log was replaced later, so it stays |
 
 I expected the leader's window to be the main cause. It was the coordinator's.

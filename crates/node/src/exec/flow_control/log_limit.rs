@@ -15,8 +15,8 @@ const BEHIND: u64 = 1_000 * MS;
 /// It has room for so long a time's calls.
 const ROOM: u64 = 500 * MS;
 
-/// With room for so long a time's it holds nobody back.
-const LIFTED_AT: u64 = 2 * BEHIND;
+/// With room for so long a time's it holds nobody back, even if coordinators count many times as much for a call's rows.
+const LIFTED_AT: u64 = 16 * BEHIND;
 
 /// The load is averaged over about so many periods, which span a convoy.
 const REMEMBERED: u64 = 16;
@@ -66,6 +66,6 @@ mod tests {
         assert_eq!(calls_after(100, 900), None);
         assert!(calls_after(1, 1_100).is_some_and(|calls| (4_900..=5_000).contains(&calls)));
         assert_eq!(calls_after(200, 1_100), Some(64));
-        assert_eq!(calls_after(400, 900), None);
+        assert_eq!(calls_after(600, 900), None);
     }
 }
