@@ -29,6 +29,8 @@ Only small messages are repeated by timers. A large one is repeated once the rec
 | A probe's entries | When an earlier empty append was answered, and when a snapshot ended | They count as on their way, and an empty append follows |
 | A reader's question for a promise | Every 100 ms, in every way | Not while the primary's node is behind, as with a question for a verdict |
 
+With work delayed by 0.7 s and no verdict brought by a coordinator, the values of 47 commits were sent 69 times instead of 941. The judge below missed those copies, probably because it excuses a link that is gone round. So that test counts them.
+
 The simulator judges every run for this (`sim/src/world/repeats.rs`). It found both cases of the probe within 16 seeds. It does not see an append that is cut into pieces. `sick` seeds now also draw a return over a narrow link.
 
 The other timers were read and left. A coordinator repeats a call only on its leader's word or by another way, and its checks have a budget. A read index rides on heartbeats. A request to the oracle is tiny, and its repeat looks for a new leader.
@@ -40,7 +42,7 @@ These were tried on a model of one link of 50 MB/s, which delays messages in ord
 
 | The usual time | MB/s | Why |
 |---|---|---|
-| The link's quickest round trip in 5 to 10 s. Halve at 30 ms more | Not in the model. On real processes, half the pace of 0.5.0 | The first design. It also timed heartbeats, which pass the queue of a connection |
+| The link's quickest round trip in 5 to 10 s. Halve at 30 ms more | Not in the model. It had been seen to take twice as long as 0.5.0 | The first design. It also timed heartbeats, which pass the queue of a connection |
 | The quickest of its own messages, plus the largest recent fall between rounds | 0.4 | A window that has just shrunk explains any fall, so it never learns |
 | The same, with a mean of falls, and a round's patience | 0.3 to 46 | It depends on a factor, and on luck |
 | **The slowest but one of five rounds at a quarter of the window,** every 5 s | 39 to 47 | What stays then is not its own queue |
@@ -50,6 +52,9 @@ The price is that other traffic's queue counts as usual too. With small writes t
 
 A follower used to get as many entries as were logged anew, whatever the window. That floor is gone. While one of three nodes leads nothing, the others' links carry half as much again as usual, so the floor alone could fill them.
 Instead the shard that lacks least goes first. It is soon whole, and the returned node takes its lead, which makes room for the next.
+In one simulated run that order took the slowest transaction from 402 ms to 253, and the node was whole after 4 s either way. What the floor's removal gains by itself was not measured.
+
+A simulated node that lacks 100 MB is whole after 1 s. With its messages delayed by 60 to 100 ms it takes 3 s, by 0 to 60 ms 6 s, and by 0 to 100 ms 4 s. With a pause's quickest round as the usual time it took 13, 11 and over 39 s.
 
 A rate that adapts would have reused the throttle. It was not built, since a rate goes on filling a queue until the news arrives, and a window stops by itself.
 
@@ -72,6 +77,7 @@ On real processes, on a machine with a load of 80, the tester's first scene was 
 
 - A receiver whose store is behind drops chunks, which are then sent again.
 - Questions for a verdict are still repeated every 0.5 s, and given to couriers, when the delay is a link's and not a node's. A courier's answer has the values too.
+- By the code, old entries that are on their way when a snapshot ends can be sent again. No run has shown it.
 - A mend's request for a piece is still repeated by a timer, which doubles.
 - Each reactor has its own window. They see the same queue, so they yield together.
 - The throttle's quarter rate under load stays, since it spares the processor and not the link. So does the bound of 16 messages, for a follower that is needed and so has no window.

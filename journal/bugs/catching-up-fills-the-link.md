@@ -12,16 +12,18 @@ On links of 60 Mbit/s that the load filled to two thirds, one restart refused up
 3. A probe with a large entry is queued again with every heartbeat (`transport/pieces.rs`).
 4. Each repeated question about a committed transaction is answered with its values again (`shard/src/status.rs`).
 
-No seed showed it, since their links have no limit of rate.
+No seed showed it, since nothing judged copies, and none drew a return over a narrow link. They now do both.
 
-**Fix.** [An entry is repeated only when the follower says that it lacks it](../nothing-twice.md), and one window for each peer gives old entries what the link has to spare. That ends causes 1 to 3. Cause 4 is as it was.
+**Fix.** [An entry is repeated only when the follower says that it lacks it](../nothing-twice.md), and one window for each peer gives old entries what the link has to spare. That ends causes 1 to 3. Carried values go to the leader alone, and not again while they are on their way, which ends cause 4 but for couriers.
 The first scene is healthy after 7 s and 85 MB. The second passes in the simulator.
 
 **Cost.** A probe that is really lost takes a round trip more. Where the load leaves a link no room, a follower that nobody waits for does not gain.
 
-**Tests.** `a_node_that_returns_catches_up_as_fast_as_its_link_allows` and `a_node_that_returns_delays_nobody_on_links_that_the_load_fits`.
+**Tests.** All of `sim/tests/catching_up.rs`.
 
 ## Open
 
-On real processes the second scene still fails. In the one run that got as far, on a machine with a load of 90 to 110, 77,215 were refused, and the first 3 handoffs of 12 were late, by up to 8 s. The other nine were on time.
-Three more runs, one of them without the fix, could not carry the load even before the node returned. So the machine may account for some of it. Cause 4 is the next suspect: the simulated transactions stay on one shard, and carry nothing.
+The second scene has not been seen to pass on real processes. With causes 1 to 3 fixed, one run on a machine with a load of 90 to 110 refused 77,215, and the first 3 handoffs of 12 were late, by up to 8 s.
+With cause 4 fixed too, three runs on 8 cores with a load of 20 to 36 could not carry the load even before the node returned, and nor could one without that fix. So it needs a quiet machine.
+
+If it still fails, the next suspect is the couriers. A question whose delay is a link's is still given to them, and their answers have the values.

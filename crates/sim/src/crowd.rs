@@ -6,7 +6,7 @@ use crate::check::Violation;
 use crate::net::Host;
 use crate::time::{MS, Micros, SECOND};
 use crate::trouble::Trouble;
-use crate::world::{Damage, Fault, Happening, Setup, Sickness, TxnIndex, World};
+use crate::world::{Damage, Fault, Filter, Happening, Message, Packet, Setup, Sickness, TxnIndex, World};
 use leasehold_coordinator::{Answer, Error, Op, Options};
 use leasehold_node::Event;
 use leasehold_proto::{Command, Cut, Expect, Key, META, NodeId, Overload, Request, Role, Value};
@@ -44,6 +44,8 @@ pub struct Crowd {
     pub shares_a_row: bool,
     /// They lock a new one beside it.
     pub has_accounts: bool,
+    /// They write that too, so their commits carry a value if it is on another shard.
+    pub writes_accounts: bool,
     pub wait_ms: u64,
     /// Those that get their locks keep them, and do nothing more.
     pub stays_open: bool,
@@ -81,6 +83,7 @@ impl Crowd {
             figures: Figures::default(),
             shares_a_row: false,
             has_accounts: false,
+            writes_accounts: false,
             wait_ms: 30_000,
             stays_open: false,
             hold_ms: 0,
@@ -216,6 +219,17 @@ impl Crowd {
         self.world.relieve(&crash);
     }
 
+    /// Work between nodes takes so long, while heartbeats pass it.
+    pub fn delay_work(&mut self, ms: u64) {
+        self.world.nodes().for_each(|node| self.world.delay_work(node, ms * MS));
+    }
+
+    /// No coordinator brings a verdict to another shard any more, so shards must ask the primaries.
+    pub fn lose_verdicts(&mut self) {
+        let is_one = |it: &Packet| matches!(&it.message, Message::Call(_, call) if matches!(call.request, Request::Resolve { .. }));
+        self.world.catch(Filter { picks: Box::new(is_one), copies: false });
+    }
+
     pub fn restart_follower(&mut self) {
         self.world.relieve(&Fault::Crash { node: self.follower(), power: true, damage: None });
     }
@@ -265,6 +279,11 @@ impl Crowd {
         self.world.empty_appends()
     }
 
+    /// How often primaries have sent another node a commit's carried values, so far.
+    pub fn values_sent(&self) -> u64 {
+        self.world.values_sent()
+    }
+
     /// Orders the next split, and returns how many shards have been born before it.
     pub fn split(&mut self) -> u32 {
         let (born, leader) = (self.world.newest_map().layout, self.world.leader(META).expect("nothing has failed"));
@@ -310,6 +329,9 @@ impl Crowd {
 
     fn commit(&mut self, txn: TxnIndex) {
         let (key, value, _) = self.open[&txn].clone();
+        if self.writes_accounts {
+            self.world.write(txn, format!("account{txn}").into(), Some(value.clone()));
+        }
         self.world.write(txn, key, Some(value));
         self.world.submit(txn, Op::Commit { wait: 0 });
     }

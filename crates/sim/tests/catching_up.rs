@@ -70,18 +70,18 @@ fn jitter_does_not_hold_a_node_back() {
 }
 
 #[test]
-fn a_snapshot_on_a_narrow_link_has_no_chunk_twice() {
+fn a_snapshot_for_a_late_follower_has_no_chunk_twice() {
     let mut crowd = Crowd::new(1, 8, AMPLE);
     crowd.run(1_000, 100, 20_000);
-    crowd.limit_follower(Capacity { bytes: 500_000, ..AMPLE });
+    crowd.delay_follower(250, 250);
     crowd.empty_follower();
     assert!(seconds_to_catch_up(crowd, 2, 100) <= 12);
 }
 
-/// Each transaction's primary carries a value for another shard. Until the node leads again, the others' links have no room for all that
+/// Each transaction locks rows on two shards. Until the node leads again, the others' links have no room for all that
 /// they log.
 #[test]
-fn a_node_that_returns_gets_one_shard_after_another() {
+fn a_node_that_returns_to_lead_shards_costs_no_refusal() {
     let mut crowd = Crowd::on_three_nodes(1, 8, 6, Capacity { bytes: 7_500_000, ..AMPLE });
     crowd.has_accounts = true;
     crowd.power_off_follower();
@@ -91,11 +91,16 @@ fn a_node_that_returns_gets_one_shard_after_another() {
     assert!(seconds_to_catch_up(crowd, 200, 10_000) <= 6);
 }
 
-/// Verdicts are late, so shards ask their primaries again and again.
+/// Answers are late, so shards ask their primaries again and again.
 #[test]
-fn carried_values_go_once_on_links_that_are_overloaded() {
-    let mut crowd = Crowd::on_three_nodes(1, 8, 6, Capacity { bytes: 1_000_000, ..AMPLE });
-    crowd.has_accounts = true;
-    assert!(crowd.run(10_000, 150, 5_000).slowest_ms > 3_000, "nothing is late");
+fn carried_values_are_not_sent_again_while_they_are_on_their_way() {
+    let mut crowd = Crowd::on_three_nodes(1, 8, 6, AMPLE);
+    (crowd.has_accounts, crowd.writes_accounts) = (true, true);
+    crowd.lose_verdicts();
+    let committed = crowd.run(1_000, 50, 5_000).committed;
+    crowd.delay_work(700);
+    crowd.run(10_000, 0, 0);
+    let sent = crowd.values_sent();
+    assert!((10..3 * committed).contains(&sent), "{sent} for {committed} commits");
     assert_eq!(crowd.violations(), []);
 }

@@ -53,6 +53,10 @@ impl World {
         self.links.connections.len()
     }
 
+    pub fn values_sent(&self) -> u64 {
+        self.repeats.values
+    }
+
     pub fn empty_appends(&self) -> u64 {
         self.repeats.empty_appends
     }
@@ -65,6 +69,11 @@ impl World {
     /// The node reads other nodes' work so much later, and knows that. It reads heartbeats and calls at once.
     pub fn let_peers_wait(&mut self, node: NodeId, wait: Micros) {
         self.let_calls_wait(node, wait);
+        self.delay_work(node, wait);
+    }
+
+    /// The same, without its knowing, as when work queues in its own connections.
+    pub fn delay_work(&mut self, node: NodeId, wait: Micros) {
         self.server(node).peers_wait = wait;
     }
 

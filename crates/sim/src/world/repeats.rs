@@ -23,6 +23,8 @@ pub(super) struct Repeats {
     broken_at: FxHashMap<(NodeId, NodeId), Micros>,
     has_found_one: bool,
     pub empty_appends: u64,
+    /// Large carried values that have been sent directly, with all copies.
+    pub values: u64,
 }
 
 impl Repeats {
@@ -58,6 +60,7 @@ impl World {
         let (from, to) = (message.from, message.to);
         let broken_at = repeats.broken_at.get(&(from.min(to), from.max(to)));
         for payload in message.payloads() {
+            repeats.values += u64::from(matches!(payload, Payload::Values { .. }));
             let Some(first) = repeats.on_the_way.insert((from, to, payload), now) else { continue };
             let has_trouble = |trouble: Trouble| !self.timeline.never(trouble, first, now);
             let is_excused = match payload {
