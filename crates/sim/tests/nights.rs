@@ -98,6 +98,22 @@ fn a_large_fleet_comes_back_from_a_restart_at_its_peak() {
     assert!(night.succeeded(14..16) > 1_400, "800 come in a second: {night}");
 }
 
+/// An open bug: journal/bugs/restart-at-the-peak.md.
+#[test]
+#[should_panic(expected = "it stays down")]
+fn it_also_comes_back_if_its_leaders_pile_up() {
+    let night = Night { secs: 16, ..Night::large_fleet() }.with_restart().play(1, false);
+    assert!(night.succeeded(14..16) > 1_400, "it stays down: {night}");
+}
+
+/// An open bug: journal/bugs/restart-at-the-peak.md.
+#[test]
+#[should_panic(expected = "NothingTwice")]
+fn no_entry_is_sent_twice_after_a_restart_at_the_peak() {
+    let night = Night { secs: 16, ..Night::large_fleet() }.with_restart().play(5, false);
+    assert_eq!(night.report.findings.violations, []);
+}
+
 /// An open bug: journal/bugs/slow-node-stays-swamped.md. 640 come in a second.
 #[test]
 #[should_panic(expected = "it stays swamped")]
