@@ -54,7 +54,7 @@ pub(super) struct Copies {
     is_given_up: bool,
     /// It has had no proof, and has not caught up.
     pub doubted: bool,
-    /// The folder is a copy of these groups' files, in a format that shows it, and they have yet to commit with it. A replica that is
+    /// The folder is a copy of these groups' files, and they have yet to commit with it. A replica that is
     /// born there later is an original.
     pub copied: BTreeSet<GroupId>,
 }
@@ -112,7 +112,7 @@ impl World {
         }
         if matches!(damage, Damage::Old | Damage::Moved) && copies_files {
             let groups = medium.folder.stores.keys().map(|store| store.group).chain([META]);
-            copies.copied.extend(groups.filter(|_| medium.folder.format >= 8));
+            copies.copied.extend(groups);
             match damage {
                 Damage::Old if now.is_multiple_of(4) => medium.folder.is_overwritten = true,
                 _ => medium.folder.inode = now,
