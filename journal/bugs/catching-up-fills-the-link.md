@@ -25,5 +25,6 @@ The first scene is healthy after 7 s and 85 MB. The second passes in the simulat
 
 The second scene has not been seen to pass on real processes. With causes 1 to 3 fixed, one run on a machine with a load of 90 to 110 refused 77,215, and the first 3 handoffs of 12 were late, by up to 8 s.
 With cause 4 fixed too, three runs on 8 cores with a load of 20 to 36 could not carry the load even before the node returned, and nor could one without that fix. So it needs a quiet machine.
+An independent tester (a model) had one run of 96a49ba8 that carried the load, on that machine and without a control. It refused 121,130 after the return, and 8 handoffs of 12 were late, the slowest after 23 s.
 
 If it still fails, the next suspect is the couriers. A question whose delay is a link's is still given to them, and their answers have the values.
