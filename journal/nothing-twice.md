@@ -14,17 +14,9 @@ A leader took an entry for lost if the follower had acknowledged nothing between
 
 That replaces the rewind, the repeated probes and their shortening, and Raft's own handling of heartbeats' answers.
 
-The leader sends one after each answered heartbeat while the follower lacks anything, which under load is always.
-
-**Asking less was tried, and undone.** Any later append finds a loss as well, so d5776ef5 asked only when nothing had been sent or acknowledged between two heartbeats. [The whole fleet](fleet-9.md) ran with that. It [gained no checkouts](small-nodes-again.md), and three nodes at three times their rate began to change leaders again and again. Why it does that is not traced.
-
-| Build | Seeds with changes of leader in that overload |
-|---|---|
-| Before these changes | 1 of 12 |
-| Asking less | 6 of 12 |
-| The same, but asking after each heartbeat | 1 of 9 |
-
-The empty appends also carry the commit index. Without them a follower 40 ms away never passed its probation in one seed, so a follower's distance now counts towards the lag that it may have.
+At first the leader sent one after each answered heartbeat while the follower lacked anything, which under load is always. But any later append finds a loss as well.
+So it now asks only when nothing was sent or acknowledged between two heartbeats, or the follower has just returned. A last entry that is lost is found 50 ms later than before. That gained no checkouts, and [made an overload worse](bugs/overload-changes-leaders.md).
+The empty appends had also carried the commit index. Without them a follower 40 ms away never passed its probation in one seed, so a follower's distance now counts towards the lag that it may have.
 
 ## The same rule for all that is large
 
