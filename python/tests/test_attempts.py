@@ -18,6 +18,10 @@ def test_finish_gives_the_same_answer_each_time_and_refuses_nonsense(
     def finish(txn: leasehold.Transaction, call: str) -> object:
         request = pb.FinishRequest(token=txn.token(), resumed=txn._inner._link.resumed, **{call: pb.Empty()})
         first, again = ask(request), ask(request)
+        for answer in first, again:
+            # The hold's time runs down between the two.
+            assert (540_000 < answer.left_ms <= 600_000) if answer.handle else answer.left_ms == 0
+            answer.ClearField("left_ms")
         assert first == again
         return first.error.kind or first.handle or first.committed.timestamp or first.WhichOneof("kind")
 
