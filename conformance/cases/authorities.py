@@ -68,3 +68,10 @@ def an_intermediate_authority_does_not_let_in_its_roots_other_certificates(w: Wo
     theirs = run(w.folder / "theirs", f"{RSA}cp ../ours/root.pem ca.pem; cp ../ours/root-key.pem ca-key.pem\n{ISSUE}")
     shutil.copy(ours / "ca.pem", theirs / "checkout")
     is_refused(w, Secured(w, ours).gateway, "it refuses the certificate", theirs / "checkout")
+
+
+@case()
+def keys_may_be_ed25519(w: World) -> None:
+    w.needs("ed25519")
+    ours = run(w.folder / "ours", f'key="-newkey ed25519 -nodes"\n{CREATE.replace("key=", "unused=")}{ISSUE}')
+    has_roles_and_limits(w, Secured(w, ours).gateway, ours)

@@ -295,7 +295,7 @@ def one_echo_keeps_many_holds(w: World) -> None:
 
 @case(slow=True, stuck=["requests", "requests+replies"])
 def a_lease_outlasts_a_stuck_connection_unless_its_transaction_was_given_up(w: World, stuck: str) -> None:
-    w.needs("keep_alive")
+    w.needs("keep_alive", "detour")
     app = w.client(way := w.proxy(), lease_ms=8000)
     kept, dropped = app.transaction(), app.transaction()
     kept.lock([w.key])

@@ -1,13 +1,16 @@
 """A TCP proxy on loopback that can hold the traffic in either direction."""
 
 import contextlib
+import ctypes
 import socket
 import struct
 import threading
 import time
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Self
+
+_SO_ATTACH_FILTER, _SO_DETACH_FILTER = 26, 27
 
 
 def _listen(take: Callable[[socket.socket], None]) -> tuple[socket.socket, str]:
@@ -91,6 +94,16 @@ class Proxy:
                 # A socket stays open while a thread reads it.
                 far.shutdown(socket.SHUT_RD)
                 far.close()
+
+    @contextlib.contextmanager
+    def losing_requests(self) -> Iterator[None]:
+        """The kernel drops every packet from the clients of the connections that exist."""
+        drop_all, near = ctypes.create_string_buffer(struct.pack("HBBI", 0x06, 0, 0, 0)), self._sockets[::2]
+        for one in near:
+            one.setsockopt(socket.SOL_SOCKET, _SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(drop_all)))
+        yield
+        for one in near:
+            one.setsockopt(socket.SOL_SOCKET, _SO_DETACH_FILTER, 0)
 
     def close(self) -> None:
         self.refuses = True

@@ -38,8 +38,8 @@ class World:
         self.db = self.client()
         """A client that no fault touches."""
 
-    def needs(self, feature: str) -> None:
-        if feature not in self.driver.features:
+    def needs(self, *any_of: str) -> None:
+        if not any(feature in self.driver.features for feature in any_of):
             raise Unsupported
 
     def wait(self, seconds: float) -> None:

@@ -1,7 +1,6 @@
 """Behind the proxies of docs/proxies.md."""
 
 import concurrent.futures
-import functools
 
 from harness.balancers import start_balancer, two_gateways
 from harness.proxy import Proxy
@@ -24,24 +23,6 @@ def a_large_read_behind_nginx_keeps_its_lease_on_a_narrow_link(w: World) -> None
         return txn.commit()
 
     should(tries(buy, "expired"), "its pings wait behind its rows")
-
-
-@open_bug("go", "java")
-def the_deadlines_of_other_calls_end_no_lease_behind_nginx(w: World) -> None:
-    nginx = start_balancer(w, "nginx")
-    # On a busy machine many calls may be cancelled before they are sent.
-    for calls in 1500, 5000, 15_000:
-        app = w.client(way := Proxy(nginx), lease_ms=LONG_MS, timeout_ms=LONG_MS)
-        txn = app.transaction()
-        txn.lock([w.key])
-        txn.put(w.key, "ann")
-        way.cut("requests")
-        hurried = functools.partial(app.get, w.key + "price", cancel_after_ms=50)
-        for _ in range(calls // 50):
-            for call in [later(tries, hurried, "cancelled") for _ in range(50)]:
-                call.result()
-        way.heal()
-        should(tries(txn.commit, "unavailable", "unknown", "rolled_back"), "nginx has closed the connection")
 
 
 @open_bug("go", "java")

@@ -72,7 +72,7 @@ func Open(gateways string, options ...ClientOption) (*Client, error) {
 			return nil, err
 		}
 	}
-	endpoints, err := endpointsOf(cmp.Or(gateways, os.Getenv("LEASEHOLD_GATEWAY"), "127.0.0.1:7500"), folder, duration(own.leaseMs), own.timeout)
+	endpoints, err := endpointsOf(cmp.Or(gateways, os.Getenv("LEASEHOLD_GATEWAY"), "127.0.0.1:7500"), folder, own.timeout)
 	if err != nil {
 		return nil, err
 	}
@@ -184,7 +184,7 @@ func (c *Client) Get(ctx context.Context, key string) (value []byte, err error) 
 	err = c.Transact(ctx, func(txn *Txn) error {
 		value, err = txn.Get(ctx, key)
 		return err
-	})
+	}, onlyReads)
 	return value, err
 }
 

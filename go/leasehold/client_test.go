@@ -15,6 +15,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
 	reflection "google.golang.org/grpc/reflection/grpc_reflection_v1"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protodesc"
@@ -186,6 +187,35 @@ func TestTextThatIsNotUTF8IsInvalidButKeysAreAnyBytes(t *testing.T) {
 	is(t, err, lh.ErrInvalid)
 	_, err = db.Watch(ctx, lh.Prefix(key), lh.WatchOptions{Name: "\xff"})
 	is(t, err, lh.ErrInvalid)
+}
+
+func TestTheApplicationsMetadataStaysWithIt(t *testing.T) {
+	ctx, db, key := setUp(t)
+	// gRPC refuses to send this value.
+	_, err := db.Available(metadata.AppendToOutgoingContext(ctx, "buyer", "Zoë"), key)
+	ok(t, err)
+}
+
+func TestOneReadMeetsNoConflictUnderASerializableDefault(t *testing.T) {
+	ctx, db, key := setUp(t)
+	strict, err := lh.Open(gateway, lh.Serializable(), lh.Lease(10*time.Minute), lh.Timeout(time.Minute))
+	ok(t, err)
+	defer strict.Close()
+	var adders sync.WaitGroup
+	defer adders.Wait()
+	adding, stop := context.WithCancel(ctx)
+	defer stop()
+	for range 4 {
+		adders.Go(func() {
+			for adding.Err() == nil {
+				_ = db.Add(adding, key, 1)
+			}
+		})
+	}
+	for range 100 {
+		_, err := strict.Get(ctx, key)
+		ok(t, err)
+	}
 }
 
 func TestAWatchOutlivesTheContextsOfItsCalls(t *testing.T) {

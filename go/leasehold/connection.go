@@ -2,6 +2,8 @@ package leasehold
 
 import (
 	"context"
+	"io"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,6 +17,9 @@ import (
 	pb "leasehold.example/leasehold.git/go/leaseholdv1"
 )
 
+// nginx closes a connection on which it finds over 256 new streams at once, even if they have been cancelled.
+const mostAbandoned = 64
+
 // A connection is one gRPC channel to one gateway. Once it has broken, a new one takes its place, with no backoff.
 type connection struct {
 	pb.GatewayClient
@@ -24,30 +29,38 @@ type connection struct {
 	builtOn  *certificates
 	diagnose func() string
 
+	socket   atomic.Pointer[net.TCPConn]
 	wasHeard atomic.Bool
 	// Since when it has owed a word, even if the calls that it owes have been cancelled.
 	askedAt atomic.Pointer[time.Time]
+	// The calls that were cancelled unanswered, and that the peer may have yet to read.
+	abandoned atomic.Int32
 
 	// The pool's mutex guards these.
 	calls              int
 	isStale, isRetired bool
 }
 
-func connect(to *endpoint) (*connection, error) {
-	certificates := to.certificates()
+func connect(to *endpoint, address string) (*connection, error) {
+	c := &connection{endpoint: to, born: time.Now(), builtOn: to.certificates(), diagnose: sync.OnceValue(to.diagnose)}
+	dial := func(ctx context.Context, _ string) (net.Conn, error) {
+		conn, socket, err := to.dial(ctx, address)
+		if err == nil {
+			c.socket.Store(socket)
+		}
+		return conn, err
+	}
 	channel, err := grpc.NewClient("passthrough:///gateway",
 		// The dialer resolves the name and does TLS. With one, gRPC also ignores https_proxy.
-		grpc.WithContextDialer(to.dial), grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithContextDialer(dial), grpc.WithTransportCredentials(insecure.NewCredentials()),
 		grpc.WithAuthority(to.address), grpc.WithDisableRetry(),
 		grpc.WithStaticStreamWindowSize(1<<20), grpc.WithStaticConnWindowSize(16<<20))
 	if err != nil {
 		return nil, invalid("gateway %s: %v", to.address, err)
 	}
+	c.GatewayClient, c.channel = pb.NewGatewayClient(channel), channel
 	channel.Connect()
-	return &connection{
-		GatewayClient: pb.NewGatewayClient(channel), endpoint: to, channel: channel, born: time.Now(),
-		builtOn: certificates, diagnose: sync.OnceValue(to.diagnose),
-	}, nil
+	return c, nil
 }
 
 func (c *connection) isReady() bool { return c.channel.GetState() == connectivity.Ready }
@@ -74,6 +87,39 @@ func (c *connection) hear() {
 		c.askedAt.Store(nil)
 	}
 }
+
+// miss takes the end of a call that has had no word. If that was cancelled, a question of the client's own takes its place.
+func (c *connection) miss(isCancelled bool) {
+	if !isCancelled {
+		c.askedAt.Store(nil)
+	} else if c.abandoned.Add(1) == 1 {
+		go func() {
+			for calls := c.abandoned.Load(); calls > 0; calls = c.abandoned.Add(-calls) {
+				c.followUp()
+			}
+		}()
+	}
+}
+
+// followUp ends once the peer has read all earlier streams. The connection owes no more if its gateway reaches the cluster.
+func (c *connection) followUp() {
+	call, err := c.Transact(context.Background())
+	if err == nil {
+		// Recv gives their errors too.
+		_, _ = call.Send(&pb.Request{Call: &pb.Request_StartTs{}}), call.CloseSend()
+	}
+	for err == nil {
+		var answer *pb.Response
+		if answer, err = call.Recv(); answer.GetStartTs() != 0 {
+			c.hear()
+		}
+	}
+	if err != io.EOF {
+		c.miss(false)
+	}
+}
+
+func (c *connection) isChoked() bool { return c.abandoned.Load() >= mostAbandoned }
 
 func (c *connection) silence() *Error {
 	return transient(ErrUnavailable, "gateway %s has fallen silent", c.address)

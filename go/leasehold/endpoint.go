@@ -10,7 +10,6 @@ import (
 	"net"
 	"strconv"
 	"strings"
-	"syscall"
 	"time"
 	"unicode"
 )
@@ -24,15 +23,14 @@ const (
 
 // An endpoint is a gateway's address, and the way to dial it.
 type endpoint struct {
-	address, host, port string
-	tls                 *tlsFolder
-	backoff             time.Duration
+	address, host string
+	tls           *tlsFolder
 	// probe is how long a diagnosis may take: this gateway's share of the timeout.
 	probe time.Duration
 }
 
 // endpointsOf returns them in random order.
-func endpointsOf(list string, folder *tlsFolder, lease, timeout time.Duration) (endpoints []*endpoint, _ error) {
+func endpointsOf(list string, folder *tlsFolder, timeout time.Duration) (endpoints []*endpoint, _ error) {
 	listed := strings.FieldsFunc(list, func(r rune) bool { return r == ',' || unicode.IsSpace(r) })
 	for _, address := range listed {
 		host, port, err := net.SplitHostPort(address)
@@ -41,8 +39,7 @@ func endpointsOf(list string, folder *tlsFolder, lease, timeout time.Duration) (
 			return nil, invalid("a gateway's address must be like host:7500 or [::1]:7500, not %q", address)
 		}
 		probe := max(timeout/time.Duration(len(listed)), 3*time.Second)
-		// With no route, Linux gives up after 15 tries, so those must outlast the lease.
-		endpoints = append(endpoints, &endpoint{address, host, port, folder, max(lease/8, time.Second), probe})
+		endpoints = append(endpoints, &endpoint{address, host, folder, probe})
 	}
 	if len(endpoints) == 0 {
 		return nil, invalid("a gateway's address is missing")
@@ -63,30 +60,34 @@ func (e *endpoint) certificates() *certificates {
 	return e.tls.config.Load()
 }
 
-func (e *endpoint) dial(ctx context.Context, _ string) (net.Conn, error) {
-	conn, err := e.dialTCP(ctx)
-	if err != nil || e.tls == nil {
-		return conn, err
+// dial takes the endpoint's address, or one of its name's. It also returns the socket that is beneath any TLS.
+func (e *endpoint) dial(ctx context.Context, address string) (conn net.Conn, socket *net.TCPConn, err error) {
+	if conn, err = dialTCP(ctx, address); err != nil {
+		return nil, nil, err
 	}
-	return e.tls.secure(ctx, conn, e.host)
+	if socket = conn.(*net.TCPConn); e.tls != nil {
+		conn, err = e.tls.secure(ctx, conn, e.host)
+	}
+	return conn, socket, err
 }
 
 // dialTCP takes a name's addresses in random order, so that clients spread over them, and waits long for none.
-func (e *endpoint) dialTCP(ctx context.Context) (net.Conn, error) {
-	hosts, err := net.DefaultResolver.LookupHost(ctx, e.host)
+func dialTCP(ctx context.Context, address string) (net.Conn, error) {
+	name, port, _ := net.SplitHostPort(address)
+	hosts, err := net.DefaultResolver.LookupHost(ctx, name)
 	if err != nil {
 		return nil, err
 	}
 	shuffle(hosts)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	dialer := net.Dialer{Control: func(_, _ string, socket syscall.RawConn) error { return capBackoff(socket, e.backoff) }}
+	dialer := net.Dialer{Control: tune}
 	dialled, failed := make(chan net.Conn), make(chan error, len(hosts))
 	for begun, failures := 0, 0; failures < len(hosts); {
 		var stagger <-chan time.Time
 		if begun < len(hosts) {
 			go func(host string) {
-				conn, err := dialer.DialContext(ctx, "tcp", net.JoinHostPort(host, e.port))
+				conn, err := dialer.DialContext(ctx, "tcp", net.JoinHostPort(host, port))
 				if err != nil {
 					failed <- err
 					return
@@ -118,7 +119,7 @@ func (e *endpoint) diagnose() string {
 	ctx, cancel := context.WithTimeout(context.Background(), e.probe)
 	defer cancel()
 	answer, size := make([]byte, 256), 0
-	conn, err := e.dial(ctx, "")
+	conn, _, err := e.dial(ctx, e.address)
 	if err == nil {
 		context.AfterFunc(ctx, func() { _ = conn.Close() })
 		// A refusal can be read even if this fails.

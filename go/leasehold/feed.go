@@ -38,15 +38,20 @@ func (w *Watch) subscribe(ctx context.Context) error {
 		defer w.client.feeds.release(at)
 		defer close(from.messages)
 		call, err := at.Subscribe(streaming, request)
+		wasHeard := false
 		for err == nil {
 			var message *pb.Commits
 			if message, err = call.Recv(); err == nil {
+				wasHeard = true
 				at.hear()
 				select {
 				case from.messages <- message:
 				case <-streaming.Done():
 				}
 			}
+		}
+		if !wasHeard {
+			at.miss(streaming.Err() != nil)
 		}
 		from.failure = at.explain(err)
 	}()

@@ -18,6 +18,9 @@ import (
 // A gateway sends no ping until a stream's first message is whole, so a larger one goes behind the options.
 const firstBytes = 4 << 10
 
+// How often more a first call is made after its stream has broken at the last gateway. A proxy may only have ended a connection.
+const repeats = 2
+
 // A job is what the attempts of one piece of work share.
 type job struct {
 	settings
@@ -65,14 +68,14 @@ func (l *link) exchange(ctx context.Context, messages []*pb.Request, patience ti
 // begin makes the first call. Until that is answered the application has seen nothing, so another gateway can start
 // afresh. They share the timeout, from the last word of any: each may be silent for half of what is left.
 func (l *link) begin(ctx context.Context, messages []*pb.Request) (*pb.Response, error) {
-	left, mayRedial := l.pool.timeout, true
+	left := l.pool.timeout
 	for others := len(l.pool.endpoints) - 1; ; others-- {
 		at, err := l.pool.acquire(ctx)
 		if err != nil {
 			return nil, err
 		}
-		wasUsed, began, share := at.wasHeard.Load(), time.Now(), time.Duration(min(max(others, 0), 1)+1)
-		open := openStream(l.pool, at, func() { l.review() })
+		began, share := time.Now(), time.Duration(min(max(others, 0), 1)+1)
+		open := openStream(l.pool, at, duration(l.job.leaseMs), func() { l.review() })
 		l.mu.Lock()
 		isClosed := l.isClosed
 		l.stream = open
@@ -80,27 +83,28 @@ func (l *link) begin(ctx context.Context, messages []*pb.Request) (*pb.Response,
 		if isClosed {
 			open.end(nil, errCancelled)
 		}
-		answer, isSilent, err := l.send(open, l.withOptions(messages), left/share, l.pool.timeout/share)
+		answer, isSilent, err := l.send(open, l.withOptions(messages, open), left/share, l.pool.timeout/share)
 		if !errors.Is(err, ErrUnavailable) || !IsTransient(err) {
 			return answer, err
 		}
-		// A connection that had worked may only have been dropped on the way.
-		if others <= 0 && (isSilent || !wasUsed || !mayRedial) {
-			return nil, err
-		}
-		mayRedial = others > 0
 		if heard := open.lastHeard(); !heard.IsZero() {
 			left, messages = l.pool.timeout/2, afterWaiting(messages, heard.Sub(began))
 		} else if isSilent {
 			left -= left / share
+		} else if others <= 0 {
+			left -= time.Since(began)
+		}
+		if others <= 0 && (isSilent || left <= 0 || others == -repeats) {
+			return nil, err
 		}
 	}
 }
 
 // withOptions leaves the messages as they are, since an earlier stream may still be encoding them.
-func (l *link) withOptions(messages []*pb.Request) []*pb.Request {
+func (l *link) withOptions(messages []*pb.Request, on *stream) []*pb.Request {
 	first, opening := messages[0], &pb.Request{Options: l.job.options(l.job.id)}
 	opening.Options.Attempt = l.job.streams.Add(1) - 1
+	opening.Options.Member = &pb.Member{Group: l.pool.group, Number: on.number}
 	_, isResume := first.Call.(*pb.Request_Resume)
 	if isResume || first.GetRerun() != nil || proto.Size(first) <= firstBytes {
 		opening.Writes, opening.Call, opening.After, messages = first.Writes, first.Call, first.After, messages[1:]

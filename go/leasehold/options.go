@@ -58,6 +58,9 @@ func Pinned() Option { return func(s *settings) error { s.pinned = true; return 
 // Serializable makes the commit fail as [ErrConflict] if what the transaction has read or scanned has changed.
 func Serializable() Option { return func(s *settings) error { s.serializable = true; return nil } }
 
+// onlyReads is for the client's own views of one timestamp, which need no check of their reads.
+func onlyReads(s *settings) error { s.serializable = false; return nil }
+
 // Traceparent is the W3C parent under which the gateway exports the transaction's spans. A malformed one is ignored.
 func Traceparent(header string) Option {
 	return func(s *settings) error {

@@ -6,11 +6,13 @@ package leasehold
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 )
 
 const (
@@ -27,6 +29,8 @@ const (
 type pool struct {
 	endpoints []*endpoint
 	timeout   time.Duration
+	// Its transactions' streams are the members of this, for a detour.
+	group uint64
 
 	mu      sync.Mutex
 	current int
@@ -35,12 +39,16 @@ type pool struct {
 	// By their latest failures.
 	setUpWrongly map[*endpoint]bool
 	isClosed     bool
+	// By their numbers, of which so many have been given out.
+	members   map[uint64]*stream
+	joined    uint64
+	isLooking bool
 	// Each context ends with a stream that is telling its gateway to free its locks.
 	parting sync.Map
 }
 
 func newPool(endpoints []*endpoint, timeout time.Duration) *pool {
-	return &pool{endpoints: endpoints, timeout: timeout, setUpWrongly: map[*endpoint]bool{}}
+	return &pool{endpoints: endpoints, timeout: timeout, group: rand.Uint64(), setUpWrongly: map[*endpoint]bool{}, members: map[uint64]*stream{}}
 }
 
 // acquire returns the connection for a call, which must release it.
@@ -56,7 +64,7 @@ func (p *pool) acquire(ctx context.Context) (*connection, error) {
 		p.mu.Unlock()
 		wanted.awaitDial(ctx)
 		p.mu.Lock()
-		if !wanted.isReady() && !spare.isRetired && spare.isReady() {
+		if !wanted.isReady() && !spare.isRetired && spare.isReady() && !spare.isChoked() {
 			spare.calls++
 			p.releaseLocked(wanted)
 			wanted = spare
@@ -80,8 +88,11 @@ func (p *pool) choose() (wanted, spare *connection, err error) {
 		}
 		// Calls that are cancelled before they time out must not keep the client on a dead gateway.
 		if asked := one.askedAt.Load(); asked != nil && time.Since(*asked) > p.timeout/2 {
-			one.askedAt.Store(nil)
-			p.leave(one, true)
+			// A stale one's silence may be from its gateway's last turn.
+			if !one.isStale {
+				p.avoidLocked(to, true)
+			}
+			p.retire(func(other *connection) bool { return other == one })
 			return p.choose()
 		}
 		if !to.certificates().stillTrust(one.builtOn) {
@@ -92,6 +103,9 @@ func (p *pool) choose() (wanted, spare *connection, err error) {
 		isFree := !one.isStale && one.calls < crowd
 		switch {
 		case one.isReady():
+			if one.isChoked() {
+				continue
+			}
 			if isFree {
 				p.retire(func(other *connection) bool { return other.endpoint == to && other.isStale })
 				return one, nil, nil
@@ -111,7 +125,7 @@ func (p *pool) choose() (wanted, spare *connection, err error) {
 		}
 	}
 	if wanted == nil {
-		if wanted, err = connect(to); err == nil {
+		if wanted, err = connect(to, to.address); err == nil {
 			p.connections = append(p.connections, wanted)
 		}
 	}
@@ -147,7 +161,9 @@ func (p *pool) releaseLocked(used *connection) {
 func (p *pool) moveOn(from *connection, cause error, isSilent bool) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.leave(from, isSilent); !isSilent && from.isReady() {
+	if p.avoidLocked(from.endpoint, !from.isStale && !from.isRetired); isSilent {
+		p.retire(func(one *connection) bool { return one == from })
+	} else if from.isReady() {
 		// Dials ahead, or the next call would wait for that.
 		_, _, _ = p.choose()
 	}
@@ -158,13 +174,6 @@ func (p *pool) moveOn(from *connection, cause error, isSilent bool) error {
 		return transient(ErrUnavailable, "%s (another gateway may work, or come back)", own.Message)
 	}
 	return cause
-}
-
-func (p *pool) leave(from *connection, isSilent bool) {
-	p.avoidLocked(from.endpoint, !from.isStale && !from.isRetired)
-	if isSilent {
-		p.retire(func(one *connection) bool { return one == from })
-	}
 }
 
 // avoid leaves a gateway that has failed the other pool.
@@ -213,7 +222,8 @@ func ask[Request, Answer any](ctx context.Context, p *pool, request Request,
 		answer *Answer
 		err    error
 	}
-	asking, cancel := context.WithCancel(ctx)
+	// The application's metadata is for its own services.
+	asking, cancel := context.WithCancel(metadata.NewOutgoingContext(ctx, nil))
 	defer cancel()
 	results, total, patience := make(chan result), countDown(p.timeout), min(firstTry, p.timeout/2)
 	for try, refusals := 1, 0; ; try++ {
@@ -225,6 +235,7 @@ func ask[Request, Answer any](ctx context.Context, p *pool, request Request,
 		go func() {
 			answer, err := method(at, asking, request)
 			if err != nil {
+				at.miss(asking.Err() != nil)
 				err = at.explain(err)
 			} else if at.hear(); refusal != nil {
 				err = refusal(answer)

@@ -66,7 +66,7 @@ func (c *Client) Snapshot(ctx context.Context, at At, read func(*Snapshot) error
 		c.snapshots.Store(snapshot, issued{answer.GetStartTs(), answer.Cluster})
 		defer c.snapshots.Delete(snapshot)
 		return read(snapshot)
-	}, Lease(maxLease), func(s *settings) error { s.serializable = false; return nil })
+	}, Lease(maxLease), onlyReads)
 }
 
 type issued struct {

@@ -17,6 +17,8 @@ import (
 type stream struct {
 	from *pool
 	at   *connection
+	// Among its pool's members.
+	number uint64
 	// signal is called after each change of the lease, and before the gateway can learn of that.
 	signal func()
 	cancel context.CancelFunc
@@ -24,20 +26,25 @@ type stream struct {
 	// Each wakes the writer, or the call that waits.
 	toSend, news chan struct{}
 
-	mu     sync.Mutex
-	outbox []*pb.Request
-	pong   uint64
-	// When each message left, but for the first so many that are forgotten.
-	departures []time.Time
-	forgotten  uint64
-	serial     uint64
-	goodUntil  time.Time
-	heardAt    time.Time
-	answer     *pb.Response
+	mu        sync.Mutex
+	outbox    []*pb.Request
+	pong      uint64
+	sent      departures
+	lease     time.Duration
+	serial    uint64
+	goodUntil time.Time
+	heardAt   time.Time
+	answer    *pb.Response
+	// The detour that it relies on, and when that last reported its lease.
+	keeper *departures
+	keptAt time.Time
+	// A call waits for its answer.
+	isAsking bool
 	// A call has left that may be answered with a token.
 	mayHold bool
-	// Only `cancel` is still to be sent.
-	isParting bool
+	// Only its side is still to be closed, after `cancel` if it must send that.
+	isParting, mustCancel bool
+	partingEnd            *time.Timer
 	// One of these answers every further call.
 	last    *pb.Response
 	failure *Error
@@ -45,26 +52,45 @@ type stream struct {
 
 var errCancelled = lasting(ErrUnavailable, "the stream was cancelled")
 
-// parting is how long a stream waits for its gateway to take the word that it is cancelled.
+// parting is how long a stream waits for its gateway to end it.
 const parting = time.Second
 
-func openStream(from *pool, at *connection, signal func()) *stream {
+func openStream(from *pool, at *connection, lease time.Duration, signal func()) *stream {
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &stream{from: from, at: at, signal: signal, cancel: cancel, done: ctx}
+	s := &stream{from: from, at: at, lease: lease, signal: signal, cancel: cancel, done: ctx}
 	s.toSend, s.news = make(chan struct{}, 1), make(chan struct{}, 1)
+	from.join(s)
 	go func() {
-		defer from.release(at)
-		defer cancel()
+		defer s.leave()
 		call, err := at.Transact(ctx)
 		if err == nil {
 			go s.write(ctx, call)
 			err = s.read(call)
+		}
+		s.mu.Lock()
+		wasHeard, isCancelled := !s.heardAt.IsZero() || s.last != nil, s.failure != nil
+		s.mu.Unlock()
+		if !wasHeard {
+			at.miss(isCancelled)
 		}
 		if !s.hasEnded() {
 			s.end(nil, at.explain(err))
 		}
 	}()
 	return s
+}
+
+func (s *stream) leave() {
+	s.cancel()
+	s.mu.Lock()
+	if s.partingEnd != nil {
+		s.partingEnd.Stop()
+	}
+	s.mu.Unlock()
+	s.from.mu.Lock()
+	defer s.from.mu.Unlock()
+	delete(s.from.members, s.number)
+	s.from.releaseLocked(s.at)
 }
 
 func wake(waiter chan<- struct{}) {
@@ -82,39 +108,43 @@ func (s *stream) write(ctx context.Context, call pb.Gateway_TransactClient) {
 			return
 		case <-s.toSend:
 		}
-		for message := s.depart(); message != nil; message = s.depart() {
-			if call.Send(message) != nil {
+		for {
+			message, isLast := s.depart()
+			if message != nil && call.Send(message) != nil {
 				return
 			}
-			if message.Cancel {
+			if isLast {
 				_ = call.CloseSend()
 				return
+			}
+			if message == nil {
+				break
 			}
 		}
 	}
 }
 
-func (s *stream) depart() (message *pb.Request) {
+func (s *stream) depart() (message *pb.Request, isLast bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
-	case s.isParting:
-		return &pb.Request{Cancel: true}
-	case s.failure != nil:
-		return nil
+	case s.mustCancel:
+		return &pb.Request{Cancel: true}, true
+	case s.last != nil || s.failure != nil:
+		return nil, s.isParting
 	case s.pong != 0:
 		message, s.pong = &pb.Request{Pong: s.pong}, 0
 	case len(s.outbox) > 0:
 		message, s.outbox = s.outbox[0], s.outbox[1:]
 	default:
-		return nil
+		return nil, false
 	}
 	switch message.Call.(type) {
 	case *pb.Request_Lock, *pb.Request_Take, *pb.Request_Token, *pb.Request_Resume, *pb.Request_Rerun:
 		s.mayHold = true
 	}
-	s.departures = append(s.departures, time.Now())
-	return message
+	s.sent.add()
+	return message, false
 }
 
 func (s *stream) read(call pb.Gateway_TransactClient) error {
@@ -128,7 +158,7 @@ func (s *stream) read(call pb.Gateway_TransactClient) error {
 		switch kind := message.Kind.(type) {
 		case *pb.Response_Ended, *pb.Response_Committed, *pb.Response_Handle:
 			s.end(message, nil)
-			return nil
+			continue
 		case *pb.Response_Rows:
 			rows = append(rows, kind.Rows.Rows...)
 			if !kind.Rows.More {
@@ -141,19 +171,20 @@ func (s *stream) read(call pb.Gateway_TransactClient) error {
 	}
 }
 
-func (s *stream) noteLease(lease *pb.Lease) {
+// noteLease takes a report that counts these messages.
+func (s *stream) noteLease(lease *pb.Lease, sent *departures) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if lease.GetSerial() > s.serial && lease.Received > 0 {
-		for ; s.forgotten+1 < lease.Received && len(s.departures) > 1; s.forgotten++ {
-			s.departures = s.departures[1:]
-		}
-		s.serial, s.goodUntil = lease.Serial, s.departures[0].Add(duration(lease.GoodMs))
+	if lease.GetReceived() == 0 {
+		return
+	}
+	if from := sent.confirm(lease.Received); lease.Serial > s.serial {
+		s.serial, s.goodUntil = lease.Serial, from.Add(duration(lease.GoodMs))
 	}
 }
 
 func (s *stream) take(message *pb.Response) {
-	s.noteLease(message.Lease)
+	s.noteLease(message.Lease, &s.sent)
 	s.signal()
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -161,30 +192,35 @@ func (s *stream) take(message *pb.Response) {
 		return
 	}
 	s.heardAt = time.Now()
+	if resumed := message.GetResumed(); resumed != nil {
+		s.lease = duration(resumed.LeaseMs)
+	}
 	if ping := message.GetPing(); ping != nil {
 		s.pong = ping.Number
 		wake(s.toSend)
 	} else if message.Kind != nil && !message.GetRows().GetMore() {
-		s.answer = message
+		s.answer, s.isAsking = message, false
 	}
 	wake(s.news)
 }
 
-// end takes the stream's last message, or breaks it. A gateway keeps the locks of one that only breaks.
+// end takes the stream's last message, or breaks it. A gateway keeps the locks of one that only breaks, and after a reset
+// nginx drops its connection to the gateway. So only a read that is under way is reset at once.
 func (s *stream) end(last *pb.Response, failure *Error) {
 	s.mu.Lock()
 	isFirst := s.last == nil && s.failure == nil
 	if isFirst {
 		s.last, s.failure = last, failure
 	}
-	mustCancel := s.mayHold && last == nil
+	mustCancel, isIdle := s.mayHold && last == nil, last != nil || (!s.isAsking && !s.heardAt.IsZero())
 	s.mu.Unlock()
 	s.signal()
 	if isFirst && mustCancel {
 		s.from.part(s.done)
-		time.AfterFunc(parting, s.cancel)
+	}
+	if isFirst && (mustCancel || isIdle) {
 		s.mu.Lock()
-		s.isParting = true
+		s.isParting, s.mustCancel, s.partingEnd = true, mustCancel, time.AfterFunc(parting, s.cancel)
 		s.mu.Unlock()
 		wake(s.toSend)
 	} else if isFirst {
@@ -232,7 +268,7 @@ func (s *stream) lastHeard() time.Time {
 // the stream breaks, or is silent for first, or for patience after any message.
 func (s *stream) exchange(messages []*pb.Request, first, patience time.Duration) (_ *pb.Response, isSilent bool, _ error) {
 	s.mu.Lock()
-	s.outbox = append(s.outbox, messages...)
+	s.outbox, s.isAsking = append(s.outbox, messages...), true
 	s.mu.Unlock()
 	wake(s.toSend)
 	for limit := countDown(first); ; {

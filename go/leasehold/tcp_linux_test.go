@@ -2,7 +2,6 @@ package leasehold
 
 import (
 	"errors"
-	"net"
 	"os"
 	"testing"
 	"time"
@@ -11,19 +10,19 @@ import (
 )
 
 func TestTCPIsToldToResendSoonAndNotToGiveUp(t *testing.T) {
-	endpoints, err := endpointsOf(os.Getenv("LEASEHOLD_GATEWAY"), nil, 12*time.Second, time.Second)
+	endpoints, err := endpointsOf(os.Getenv("LEASEHOLD_GATEWAY"), nil, time.Second)
 	if err != nil {
 		t.Fatal(err)
 	}
-	conn, err := endpoints[0].dial(t.Context(), "")
+	_, conn, err := endpoints[0].dial(t.Context(), endpoints[0].address)
 	if err != nil {
 		t.Fatal(err)
 	}
-	socket, err := conn.(*net.TCPConn).File()
+	socket, err := conn.File()
 	if err != nil {
 		t.Fatal(err)
 	}
-	for option, wanted := range map[int]int{unix.TCP_USER_TIMEOUT: 600_000, rtoMaxMs: 1500} {
+	for option, wanted := range map[int]int{unix.TCP_USER_TIMEOUT: 600_000, unix.TCP_NOTSENT_LOWAT: 64 << 10, rtoMaxMs: 1000} {
 		got, err := unix.GetsockoptInt(int(socket.Fd()), unix.IPPROTO_TCP, option)
 		// Linux before 6.15 has no cap.
 		if got != wanted && (option != rtoMaxMs || !errors.Is(err, unix.ENOPROTOOPT)) {

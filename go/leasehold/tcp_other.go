@@ -3,8 +3,11 @@
 package leasehold
 
 import (
+	"net"
 	"syscall"
 	"time"
 )
 
-func capBackoff(syscall.RawConn, time.Duration) error { return nil }
+func tune(string, string, syscall.RawConn) error { return nil }
+
+func outlastCut(*net.TCPConn, time.Duration) {}

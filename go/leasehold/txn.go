@@ -293,7 +293,7 @@ func (t *Txn) callInParts(ctx context.Context, keys []string, callOf func([][]by
 		return nil, err
 	}
 	err = t.alone(func() error {
-		for _, part := range inParts(own, func(key []byte) int { return len(key) }) {
+		for _, part := range inParts(own, callBytes, func(key []byte) int { return len(key) }) {
 			answer, err := t.ask(ctx, callOf(part))
 			if err != nil {
 				// Earlier parts have dropped their writes, or count as read, so that a resumer could write them unseen.

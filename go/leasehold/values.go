@@ -18,7 +18,10 @@ const (
 )
 
 const (
-	partBytes = 1 << 20
+	// Of the keys in one call of a get or an unlock.
+	callBytes = 1 << 20
+	// Of the writes or the keys to lock in one message, which no echo can pass.
+	writeBytes = 32 << 10
 	// At least what a key and its value take in a message, beyond their own bytes.
 	framingBytes = 24
 )
@@ -180,7 +183,7 @@ func valuesOf(answers ...*pb.Response) (values [][]byte) {
 }
 
 // inParts returns at least one part, and none larger than partBytes and one item.
-func inParts[T any](items []T, sizeOf func(T) int) (parts [][]T) {
+func inParts[T any](items []T, partBytes int, sizeOf func(T) int) (parts [][]T) {
 	first, size := 0, 0
 	for index, item := range items {
 		if size >= partBytes {
@@ -191,15 +194,15 @@ func inParts[T any](items []T, sizeOf func(T) int) (parts [][]T) {
 	return append(parts, items[first:])
 }
 
-// messagesOf puts the writes in front of a call, in messages that are small enough for the gateway.
+// messagesOf puts the writes in front of a call, in small messages.
 func messagesOf(writes []*pb.Write, call *pb.Request) (messages []*pb.Request) {
-	for _, part := range inParts(writes, func(write *pb.Write) int {
+	for _, part := range inParts(writes, writeBytes, func(write *pb.Write) int {
 		scan := write.Scan.GetOpen()
 		return len(write.Key) + len(write.Value) + len(scan.GetStart()) + len(scan.GetEnd())
 	}) {
 		messages = append(messages, &pb.Request{Writes: part})
 	}
-	keys := inParts(call.GetLock().GetKeys(), func(key *pb.LockKey) int { return len(key.Key) + len(key.GetEquals()) })
+	keys := inParts(call.GetLock().GetKeys(), writeBytes, func(key *pb.LockKey) int { return len(key.Key) + len(key.GetEquals()) })
 	if len(keys) > 1 {
 		for _, part := range keys {
 			messages = append(messages, &pb.Request{Call: &pb.Request_Lock{Lock: &pb.Lock{Keys: part, More: true}}})

@@ -1,13 +1,18 @@
 # Go and Java pass a healthy gateway over
 
-**Open. Found by** an independent tester (a model), on real processes of 0.5.0.
+**Found by** an independent tester (a model), on real processes of 0.5.0.
 
 Two gateways were restarted in turn, 7 s apart, and a read failed at each restart but the first. A Go client that read once in 6 s, with a deadline that was too short for a dial, never connected.
 Half of all new Java clients failed after 10 s if one of a name's two addresses was dead.
 
-**Cause.** Only read. A connection keeps the time at which it was asked although that call was refused or cancelled, and later passes for silent (`pool.go` and `Pool.java`).
+**Cause.** A connection keeps the time at which it was asked although that call was refused or cancelled, and later passes for silent (`pool.go` and `Pool.java`).
 Java leaves a name's addresses to gRPC, which dials one at a time, for 30 s each.
 
-**A possible fix.** Clear that time when a call fails. Resolve names in the client and stagger the dials, as Go does.
+**Fix.** A call that fails stops that clock. One that is cancelled unanswered leaves a request for a timestamp in its place, so a connection is silent only if a question is really open on it. A stale connection's silence no longer moves the client.
+A health check would have been cheaper, but a gateway that is cut off from the cluster answers that, and a client whose calls all have short deadlines would have stayed there.
 
-**Tests.** `known_issues.a_gateway_that_has_been_restarted_is_used_when_the_next_one_is`, for the first cause, and `aDeadAddressOfANameIsPassedOver`.
+Java has a balancing policy of its own, `Dialler`, which resolves the name and dials the next address after 250 ms.
+
+Both clients also repeat a first call twice if its stream breaks at their last gateway. They did so once, and only on a connection that had worked, so 1 of 47,462 Java reads failed as nginx ended two connections in a row.
+
+**Tests.** The suite's `finding`, and `aDeadAddressOfANameIsPassedOver`.

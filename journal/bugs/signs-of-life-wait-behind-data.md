@@ -8,6 +8,8 @@ Behind nginx or HAProxy's `http` mode, a holder in Python or TypeScript that rea
 **Cause.** Only read. Go and Java pack small writes into messages of 1 MiB, which an echo cannot pass.
 A keep-alive session renews only the streams on its own TCP connection (`gateway/src/group.rs`), and those proxies give it another. A stream's own pings then wait behind its rows.
 
-**A possible fix.** Messages of 64 KiB, and a session that renews its members on any connection.
+**Fix for commits.** Messages of 32 KiB, little unsent data in the socket, and [detours](../detours-in-go-and-java.md).
 
-**Tests.** `known_issues.a_commit_of_many_small_rows_keeps_its_lease_on_a_narrow_link` and `known_issues.a_large_read_behind_nginx_keeps_its_lease_on_a_narrow_link`.
+**A possible fix for reads.** A session that renews its members on any connection.
+
+**Tests.** `neighbours.a_commit_of_many_small_rows_keeps_its_lease_on_a_narrow_link`, `neighbours.a_value_may_take_longer_than_the_lease_to_send` and `known_issues.a_large_read_behind_nginx_keeps_its_lease_on_a_narrow_link`.

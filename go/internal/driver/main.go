@@ -56,7 +56,7 @@ var (
 )
 
 func main() {
-	say(object{"features": []string{"cancel", "cancel_any", "error_values", "lease_signal", "renewal", "reuse", "stall"}})
+	say(object{"features": []string{"cancel", "cancel_any", "detour", "ed25519", "error_values", "lease_signal", "renewal", "reuse", "stall"}})
 	input := json.NewDecoder(os.Stdin)
 	for {
 		var next request

@@ -117,7 +117,7 @@ public final class Client implements AutoCloseable {
     private Client(Builder settings) {
         TlsFolder tls = settings.tls.isEmpty() ? null : new TlsFolder(Path.of(settings.tls));
         defaults = settings.defaults;
-        var endpoints = Endpoint.listOf(settings.gateways, tls, defaults.set.getLeaseMs(), settings.timeoutMs);
+        var endpoints = Endpoint.listOf(settings.gateways, tls, settings.timeoutMs);
         calls = new Pool(endpoints, settings.timeoutMs);
         feeds = new Pool(endpoints, settings.timeoutMs);
         if (tls != null) follow(tls);
@@ -394,7 +394,7 @@ public final class Client implements AutoCloseable {
         List<Session> open = List.copyOf(sessions);
         for (Session session : open) session.fail(Pool.closed());
         var closing = watches.stream().map(watch -> CompletableFuture.runAsync(watch::close, Threads.BACKGROUND));
-        CompletableFuture.allOf(closing.toArray(CompletableFuture<?>[]::new)).join();
+        Countdown.join(CompletableFuture.allOf(closing.toArray(CompletableFuture<?>[]::new)));
         // The commits that this has interrupted now ask what became of them.
         Countdown limit = new Countdown(1000);
         for (Session session : open) session.awaitCommit(limit);

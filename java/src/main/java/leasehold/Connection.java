@@ -1,7 +1,6 @@
 package leasehold;
 
 import io.grpc.CallOptions;
-import io.grpc.ChannelCredentials;
 import io.grpc.ClientCall;
 import io.grpc.ConnectivityState;
 import io.grpc.InsecureChannelCredentials;
@@ -9,26 +8,23 @@ import io.grpc.ManagedChannel;
 import io.grpc.Metadata;
 import io.grpc.MethodDescriptor;
 import io.grpc.Status;
-import io.grpc.TlsChannelCredentials;
 import io.grpc.netty.shaded.io.grpc.netty.NettyChannelBuilder;
 import io.grpc.netty.shaded.io.netty.channel.Channel;
-import io.grpc.netty.shaded.io.netty.channel.ChannelException;
 import io.grpc.netty.shaded.io.netty.channel.EventLoop;
-import io.grpc.netty.shaded.io.netty.channel.epoll.Epoll;
-import io.grpc.netty.shaded.io.netty.channel.epoll.EpollSocketChannel;
-import io.grpc.netty.shaded.io.netty.channel.socket.nio.NioSocketChannel;
-import io.grpc.netty.shaded.io.netty.channel.unix.IntegerUnixChannelOption;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslHandler;
+import java.net.InetSocketAddress;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import leasehold.LeaseholdException.Unavailable;
+import leasehold.v1.GatewayGrpc;
+import leasehold.v1.Request;
+import leasehold.v1.Response;
 
 /**
  * One gRPC channel to one gateway. Once it has broken, a new one takes its place, with no backoff.
@@ -42,9 +38,8 @@ final class Connection {
 
     private static final long DIAL_LIMIT_MS = 20_000;
 
-    static final IntegerUnixChannelOption RTO_MAX_MS = new IntegerUnixChannelOption("TCP_RTO_MAX_MS", 6, 44);
-    private static final Map<String, ?> SPREAD =
-            Map.of("loadBalancingConfig", List.of(Map.of("pick_first", Map.of("shuffleAddressList", true))));
+    /** nginx closes a connection on which it finds over 256 new streams at once, even if they have been cancelled. */
+    private static final int MOST_ABANDONED = 64;
 
     /** A message, or else the status that ends its call. */
     record Event<A>(Object call, A message, Status status) {}
@@ -61,47 +56,41 @@ final class Connection {
 
     private final ManagedChannel channel;
     private final long bornAt;
-    private final Set<TlsFolder.Identity> peers = ConcurrentHashMap.newKeySet();
+    /** One for each address that it has dialled. */
+    private final List<Channel> sockets = new CopyOnWriteArrayList<>();
+    /** The calls that were cancelled unanswered, and that the peer may have yet to read. */
+    private final AtomicInteger abandoned = new AtomicInteger();
+
     private final CompletableFuture<Void> dialled = new CompletableFuture<>();
     private final CompletableFuture<String> diagnosis = new CompletableFuture<>();
     private final AtomicBoolean isDiagnosing = new AtomicBoolean();
+    private volatile InetSocketAddress peer;
     private volatile boolean wasHeard;
     /** Since when it has owed a word, even if the calls that it owes have been cancelled. */
     private volatile Long askedAt;
 
-    Connection(Endpoint endpoint) {
+    /** To the endpoint's name, or to one of its addresses. */
+    Connection(Endpoint endpoint, InetSocketAddress address) {
         this.endpoint = endpoint;
         builtOn = endpoint.certificates();
-        ChannelCredentials credentials = builtOn == null
-                ? InsecureChannelCredentials.create()
-                : TlsChannelCredentials.newBuilder()
-                        .keyManager(builtOn.own())
-                        .trustManager(endpoint.tls.trust(builtOn, peers::add))
-                        .build();
-        channel = NettyChannelBuilder.forTarget("dns:///" + endpoint.address, credentials)
+        var credentials = builtOn == null ? InsecureChannelCredentials.create() : endpoint.tls.credentials(builtOn);
+        var builder = NettyChannelBuilder.forAddress(address, credentials)
+                .overrideAuthority(endpoint.address)
                 .eventLoopGroup(loop)
-                .channelFactory(() -> socket(endpoint.backoffMs))
+                .channelFactory(this::newSocket)
                 .executor(loop)
                 .flowControlWindow(1 << 20)
-                // Neither a proxy's settings nor a DNS record has a say in where calls go or whether they are repeated.
-                .proxyDetector(address -> null)
-                .disableServiceConfigLookUp()
-                .defaultServiceConfig(SPREAD)
-                .disableRetry()
-                .build();
+                .disableRetry();
+        Dialler.use(builder, ready -> peer = ready);
+        channel = builder.build();
         bornAt = System.nanoTime();
         followDial(channel.getState(true));
     }
 
-    /** TCP resends soon after a cut, and does not give up on a lease that is still good. */
-    static Channel socket(int backoffMs) {
-        if (!Epoll.isAvailable()) return new NioSocketChannel();
-        var socket = new EpollSocketChannel();
-        try {
-            socket.config().setTcpUserTimeout(MAX_LEASE_MS).setOption(RTO_MAX_MS, backoffMs);
-        } catch (ChannelException e) {
-            // Linux before 6.15 refuses the cap, and then only shorter cuts are safe.
-        }
+    private Channel newSocket() {
+        Channel socket = Sockets.open();
+        sockets.removeIf(old -> !old.isOpen());
+        sockets.add(socket);
         return socket;
     }
 
@@ -135,8 +124,13 @@ final class Connection {
         new Countdown(DIAL_WAIT_MS - ageMs()).await(dialled);
     }
 
-    boolean wasHeard() {
-        return wasHeard;
+    /** The address that has answered. */
+    InetSocketAddress peer() {
+        return peer;
+    }
+
+    void outlastCut(int leaseMs) {
+        loop.execute(() -> sockets.forEach(socket -> Sockets.outlastCut(socket, leaseMs)));
     }
 
     void hear() {
@@ -153,6 +147,38 @@ final class Connection {
         return since != null && TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - since) > ms;
     }
 
+    /** Takes the end of a call that has had no word. If that was cancelled, a question of the client's own takes its place. */
+    void miss(boolean isCancelled) {
+        if (!isCancelled) askedAt = null;
+        else if (abandoned.incrementAndGet() == 1) followUp(1);
+    }
+
+    /** It ends once the peer has read all earlier streams. The connection owes no more if its gateway reaches the cluster. */
+    private void followUp(int calls) {
+        var call = newCall(GatewayGrpc.getTransactMethod());
+        var listener = new ClientCall.Listener<Response>() {
+            @Override
+            public void onMessage(Response answer) {
+                if (answer.hasStartTs()) hear();
+            }
+
+            @Override
+            public void onClose(Status status, Metadata trailers) {
+                if (!status.isOk()) miss(false);
+                int later = abandoned.addAndGet(-calls);
+                if (later > 0) followUp(later);
+            }
+        };
+        call.start(listener, new Metadata());
+        call.request(Integer.MAX_VALUE);
+        call.sendMessage(Request.newBuilder().setStartTs(Session.EMPTY).build());
+        call.halfClose();
+    }
+
+    boolean isChoked() {
+        return abandoned.get() >= MOST_ABANDONED;
+    }
+
     void release() {
         if (users.decrementAndGet() == 0) close();
     }
@@ -161,13 +187,15 @@ final class Connection {
         channel.shutdownNow();
     }
 
-    /** Its channel has dialled again and met another certificate. To revoke the first would close it all the same. */
-    boolean hasChangedPeer() {
-        return peers.size() > 1;
-    }
-
+    @SuppressWarnings("FutureReturnValueIgnored")
     void closeIfRevoked() {
-        if (peers.stream().anyMatch(endpoint.tls::isRevoked)) close();
+        loop.execute(() -> {
+            for (Channel socket : sockets) {
+                SslHandler tls = socket.pipeline().get(SslHandler.class);
+                if (tls != null && endpoint.tls.hasRevokedPeer(tls.engine().getSession()))
+                    socket.pipeline().context(tls).close();
+            }
+        });
     }
 
     <Q, A> ClientCall<Q, A> newCall(MethodDescriptor<Q, A> method) {
@@ -221,6 +249,7 @@ final class Connection {
     final class OpenCall<Q, A> extends ClientCall.Listener<A> {
         private final Queue<Event<A>> events;
         private ClientCall<Q, A> call;
+        private boolean isAnswered;
 
         private OpenCall(Queue<Event<A>> events) {
             this.events = events;
@@ -236,12 +265,14 @@ final class Connection {
 
         @Override
         public void onMessage(A message) {
+            isAnswered = true;
             hear();
             events.add(new Event<>(this, message, null));
         }
 
         @Override
         public void onClose(Status status, Metadata trailers) {
+            if (!isAnswered) miss(status.getCode() == Status.Code.CANCELLED);
             events.add(new Event<>(this, null, status));
             release();
         }

@@ -1,16 +1,18 @@
 package leasehold;
 
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import leasehold.LeaseholdException.Cancelled;
 
 /**
  * A timer that runs only while it is looked at every tick, so it stands still during a pause for garbage collection.
  * A plain one would fire ahead of the answers that have waited in a socket meanwhile.
+ *
+ * <p>Invariant: a wait runs nothing else on its thread. A {@link CompletableFuture}'s own {@code get} and {@code join} run a
+ * fork-join worker's other tasks, which may then wait for the locks of the one beneath them.
  */
 final class Countdown {
     static final long TICK_MS = 100;
@@ -44,18 +46,32 @@ final class Countdown {
     }
 
     /** Says whether it has ended in time, in whatever way. */
-    boolean await(Future<?> future) {
-        for (long left = leftMs(); left > 0; left = leftMs()) {
-            try {
-                future.get(Math.min(left, TICK_MS), TimeUnit.MILLISECONDS);
-                return true;
-            } catch (ExecutionException | TimeoutException e) {
-                if (future.isDone()) return true;
-            } catch (InterruptedException e) {
-                throw cancelled();
-            }
+    boolean await(CompletableFuture<?> future) {
+        return await(endOf(future));
+    }
+
+    boolean await(Semaphore end) {
+        try {
+            for (long left = leftMs(); left > 0; left = leftMs())
+                if (end.tryAcquire(Math.min(left, TICK_MS), TimeUnit.MILLISECONDS)) return true;
+            return end.tryAcquire();
+        } catch (InterruptedException e) {
+            throw cancelled();
         }
-        return future.isDone();
+    }
+
+    /** Gets one permit when the future ends. */
+    @SuppressWarnings("FutureReturnValueIgnored")
+    static Semaphore endOf(CompletableFuture<?> future) {
+        var end = new Semaphore(0);
+        future.whenComplete((result, failure) -> end.release());
+        return end;
+    }
+
+    /** Waits without a limit, also through an interrupt. */
+    static <T> T join(CompletableFuture<T> future) {
+        endOf(future).acquireUninterruptibly();
+        return future.join();
     }
 
     static void sleep(long ms) {
@@ -76,7 +92,7 @@ final class Countdown {
         }
     }
 
-    void awaitDespiteInterrupt(Future<?> future) {
+    void awaitDespiteInterrupt(CompletableFuture<?> future) {
         try {
             if (!future.isDone()) despiteInterrupt(() -> await(future));
         } catch (Cancelled e) {

@@ -33,14 +33,13 @@ final class Endpoint {
     /** Or {@code null}. */
     final TlsFolder tls;
 
-    final int backoffMs;
     /** How long a diagnosis may take: this gateway's share of the timeout. */
     final int probeMs;
 
     private final String host;
     private final int port;
 
-    private Endpoint(String address, TlsFolder tls, int leaseMs, long shareMs) {
+    private Endpoint(String address, TlsFolder tls, long shareMs) {
         Matcher parts = ADDRESS.matcher(address);
         port = parts.matches() ? Integer.parseInt(parts.group(3)) : 0;
         if (port == 0 || port > 0xffff || !isUri(address)) {
@@ -50,16 +49,14 @@ final class Endpoint {
         this.address = address;
         this.tls = tls;
         host = parts.group(parts.group(1) == null ? 2 : 1);
-        // With no route, Linux gives up after 15 tries, so those must outlast the lease.
-        backoffMs = Math.max(leaseMs / 8, 1000);
         probeMs = (int) Math.min(Math.max(shareMs, LEAST_PROBE_MS), Integer.MAX_VALUE);
     }
 
     /** In random order. */
-    static List<Endpoint> listOf(String addresses, TlsFolder tls, int leaseMs, long timeoutMs) {
+    static List<Endpoint> listOf(String addresses, TlsFolder tls, long timeoutMs) {
         var listed = Pattern.compile("[^\\s,]+").matcher(addresses).results().toList();
         List<Endpoint> all = new ArrayList<>();
-        listed.forEach(one -> all.add(new Endpoint(one.group(), tls, leaseMs, timeoutMs / listed.size())));
+        listed.forEach(one -> all.add(new Endpoint(one.group(), tls, timeoutMs / listed.size())));
         if (all.isEmpty()) throw new Invalid("a gateway's address is missing");
         Collections.shuffle(all);
         return all;
@@ -72,6 +69,10 @@ final class Endpoint {
         } catch (IllegalArgumentException e) {
             return false;
         }
+    }
+
+    InetSocketAddress unresolved() {
+        return InetSocketAddress.createUnresolved(host, port);
     }
 
     /** Those that a new connection would use, if any. */
@@ -108,7 +109,7 @@ final class Endpoint {
     private Socket secure(Socket plain) throws IOException, GeneralSecurityException {
         var with = tls.certificates();
         SSLContext context = SSLContext.getInstance("TLS");
-        context.init(new KeyManager[] {with.own()}, new TrustManager[] {tls.trust(with, peer -> {})}, null);
+        context.init(new KeyManager[] {with.own()}, new TrustManager[] {tls.trust(with)}, null);
         var socket = (SSLSocket) context.getSocketFactory().createSocket(plain, host, port, true);
         var parameters = socket.getSSLParameters();
         parameters.setEndpointIdentificationAlgorithm("HTTPS");

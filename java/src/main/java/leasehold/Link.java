@@ -9,6 +9,7 @@ import leasehold.LeaseholdException.Unavailable;
 import leasehold.v1.Error;
 import leasehold.v1.Lock;
 import leasehold.v1.LockKey;
+import leasehold.v1.Member;
 import leasehold.v1.Request;
 import leasehold.v1.Response;
 import leasehold.v1.Write;
@@ -22,7 +23,10 @@ final class Link {
     /** A gateway sends no ping until a stream's first message is whole, so a larger one goes behind the options. */
     private static final int FIRST_BYTES = 4 << 10;
 
-    private static final int PART_BYTES = 1 << 20;
+    /** Of the writes or the keys to lock in one message, which no echo can pass. */
+    private static final int WRITE_BYTES = 32 << 10;
+    /** How often more a first call is made after its stream has broken at the last gateway. A proxy may only have ended a connection. */
+    private static final int REPEATS = 2;
     /** At least what an item takes in a message, beyond its own bytes. */
     private static final int FRAMING_BYTES = 8;
 
@@ -114,11 +118,9 @@ final class Link {
      */
     private Response begin(List<Request> messages) {
         long leftMs = pool.timeoutMs;
-        boolean mayRedial = true;
         for (int others = pool.size() - 1, attempt = nextAttempt; ; others--) {
-            stream = new Stream(pool.acquire(), this::review);
+            stream = new Stream(pool.acquire(), pool.members, options.getLeaseMs(), this::review);
             if (isClosed) pool.closeAfter(stream.cancel());
-            boolean wasUsed = stream.at.wasHeard();
             long began = System.nanoTime();
             int share = others > 0 ? 2 : 1;
             List<Request> opening = withOptions(messages, attempt++);
@@ -128,15 +130,16 @@ final class Link {
             try {
                 return take(answer);
             } catch (Unavailable e) {
-                // A connection that had worked may only have been dropped on the way.
-                if (!e.isTransient() || (others <= 0 && (isSilent || !wasUsed || !mayRedial))) throw e;
-            }
-            mayRedial = others > 0;
-            if (stream.heardAt() != null) {
-                leftMs = pool.timeoutMs / 2;
-                shortenWait(messages, TimeUnit.NANOSECONDS.toMillis(stream.heardAt() - began));
-            } else if (isSilent) {
-                leftMs -= leftMs / share;
+                if (!e.isTransient()) throw e;
+                if (stream.heardAt() != null) {
+                    leftMs = pool.timeoutMs / 2;
+                    shortenWait(messages, TimeUnit.NANOSECONDS.toMillis(stream.heardAt() - began));
+                } else if (isSilent) {
+                    leftMs -= leftMs / share;
+                } else if (others <= 0) {
+                    leftMs -= TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - began);
+                }
+                if (others <= 0 && (isSilent || leftMs <= 0 || others == -REPEATS)) throw e;
             }
         }
     }
@@ -151,13 +154,14 @@ final class Link {
     }
 
     private List<Request> withOptions(List<Request> messages, int attempt) {
+        var member = Member.newBuilder().setGroup(pool.members.group).setNumber(stream.number);
         Request first = messages.get(0);
         boolean isJoined = first.hasResume() || first.hasRerun() || first.getSerializedSize() <= FIRST_BYTES;
         List<Request> all = new ArrayList<>(messages.subList(isJoined ? 1 : 0, messages.size()));
         all.add(
                 0,
                 (isJoined ? first.toBuilder() : Request.newBuilder())
-                        .setOptions(options.toBuilder().setAttempt(attempt))
+                        .setOptions(options.toBuilder().setAttempt(attempt).setMember(member))
                         .build());
         return all;
     }
@@ -172,12 +176,12 @@ final class Link {
         messages.add(call.build());
     }
 
-    /** In messages that are small enough for the gateway. */
+    /** In small messages. */
     private static List<Request> messagesOf(List<Write> writes, Request.Builder call) {
         List<Request> messages = new ArrayList<>();
-        for (List<Write> part : inParts(writes, Write::getSerializedSize))
+        for (List<Write> part : inParts(writes, WRITE_BYTES, Write::getSerializedSize))
             messages.add(Request.newBuilder().addAllWrites(part).build());
-        var keys = inParts(call.getLock().getKeysList(), LockKey::getSerializedSize);
+        var keys = inParts(call.getLock().getKeysList(), WRITE_BYTES, LockKey::getSerializedSize);
         if (keys.size() > 1) {
             for (var part : keys)
                 messages.add(Request.newBuilder()
@@ -191,12 +195,12 @@ final class Link {
         return messages;
     }
 
-    /** At least one part, and none larger than {@code PART_BYTES} and one item. */
-    static <T> List<List<T>> inParts(List<T> items, ToIntFunction<T> sizeOf) {
+    /** At least one part, and none larger than {@code partBytes} and one item. */
+    static <T> List<List<T>> inParts(List<T> items, int partBytes, ToIntFunction<T> sizeOf) {
         List<List<T>> parts = new ArrayList<>();
         int first = 0;
         for (int index = 0, size = 0; index < items.size(); index++) {
-            if (size >= PART_BYTES) {
+            if (size >= partBytes) {
                 parts.add(items.subList(first, index));
                 first = index;
                 size = 0;

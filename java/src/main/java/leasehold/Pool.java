@@ -39,6 +39,7 @@ final class Pool {
     private record Choice(Connection wanted, Connection spare) {}
 
     final long timeoutMs;
+    final Members members = new Members();
     private final List<Endpoint> endpoints;
     private final ReentrantLock lock = new ReentrantLock();
     /** Oldest first, with the retired ones that may still have calls. */
@@ -86,7 +87,7 @@ final class Pool {
                 choice.spare.release();
                 throw e;
             }
-            boolean takesSpare = !chosen.isReady() && choice.spare.isReady();
+            boolean takesSpare = !chosen.isReady() && choice.spare.isReady() && !choice.spare.isChoked();
             (takesSpare ? chosen : choice.spare).release();
             if (takesSpare) chosen = choice.spare;
         }
@@ -102,7 +103,9 @@ final class Pool {
             if (one.endpoint != to || one.isRetired) continue;
             // Calls that are interrupted before they time out must not keep the client on a dead gateway.
             if (one.hasOwedWordFor(timeoutMs / 2)) {
-                leave(one, true);
+                // A stale one's silence may be from its gateway's last turn.
+                if (!one.isStale) avoid(to, true);
+                retire(one);
                 return choose();
             }
             boolean isOutdated = !Objects.equals(one.builtOn, to.certificates());
@@ -110,9 +113,10 @@ final class Pool {
                 retire(one);
                 continue;
             }
-            one.isStale |= isOutdated || one.hasChangedPeer();
+            one.isStale |= isOutdated;
             boolean isFree = !one.isStale && one.users.get() <= CROWD;
             if (one.isReady()) {
+                if (one.isChoked()) continue;
                 if (isFree) {
                     for (Connection other : connections) if (other.isStale && other.endpoint == to) retire(other);
                     return new Choice(one, null);
@@ -128,7 +132,7 @@ final class Pool {
         }
         if (wanted == null) {
             connections.removeIf(one -> one.users.get() == 0);
-            wanted = new Connection(to);
+            wanted = new Connection(to, to.unresolved());
             connections.add(wanted);
         }
         return new Choice(wanted, spare);
@@ -146,7 +150,8 @@ final class Pool {
     LeaseholdException moveOn(Connection from, LeaseholdException cause, boolean isSilent) {
         lock.lock();
         try {
-            leave(from, isSilent);
+            avoid(from.endpoint, !from.isStale && !from.isRetired);
+            if (isSilent) retire(from);
             // Dials ahead, or the next call would wait for that.
             if (!isSilent && !isClosed && from.isReady()) choose();
             if (!(cause instanceof Unavailable) || cause.isTransient()) {
@@ -159,11 +164,6 @@ final class Pool {
         } finally {
             lock.unlock();
         }
-    }
-
-    private void leave(Connection from, boolean isSilent) {
-        avoid(from.endpoint, !from.isStale && !from.isRetired);
-        if (isSilent) retire(from);
     }
 
     void avoid(Endpoint failed, boolean isNews) {

@@ -12,6 +12,9 @@ import leasehold.v1.Response;
 
 /** The reads of a transaction or a snapshot. It takes one call at a time, and must be closed. */
 public abstract sealed class Reader implements AutoCloseable permits Transaction, Snapshot {
+    /** Of the keys in one call of a get or an unlock. */
+    private static final int CALL_BYTES = 1 << 20;
+
     final Session session;
     private final AtomicInteger scans = new AtomicInteger();
 
@@ -52,7 +55,7 @@ public abstract sealed class Reader implements AutoCloseable permits Transaction
     }
 
     final List<Response> callInParts(List<Bytes> keys, Function<List<ByteString>, Request.Builder> callOf) {
-        var parts = Link.inParts(keys.stream().map(Checks::key).toList(), ByteString::size);
+        var parts = Link.inParts(keys.stream().map(Checks::key).toList(), CALL_BYTES, ByteString::size);
         return session.alone(() -> {
             List<Response> answers = new ArrayList<>();
             try {

@@ -279,7 +279,7 @@ final class Session {
 
     private void awaitCommit() {
         CompletableFuture<Void> other = committing;
-        if (other != null) unlocked(other::join);
+        if (other != null) unlocked(() -> Countdown.join(other));
     }
 
     private void sendCommit() {

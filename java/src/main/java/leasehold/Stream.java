@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import leasehold.v1.GatewayGrpc;
@@ -23,7 +24,7 @@ import leasehold.v1.Response;
  * report that has waited in a socket through a pause proves nothing new.
  */
 final class Stream extends ClientCall.Listener<Response> {
-    /** For the gateway to take the word that it is cancelled. gRPC drops what a cancelled call has not yet sent. */
+    /** For the gateway to end it. gRPC drops what a cancelled call has not yet sent. */
     static final long PARTING_MS = 1000;
 
     /** The last message of an answer, with the rows of all. Or else why the stream broke. */
@@ -33,33 +34,89 @@ final class Stream extends ClientCall.Listener<Response> {
     static final Answer CANCELLED = new Answer(null, Status.CANCELLED.withDescription("by the client"));
 
     final Connection at;
+    final long number;
+    private final Members members;
     /** Is called after each change of the lease. The gateway learns of that only once its result has completed. */
     private final Supplier<CompletableFuture<Void>> signal;
 
-    private final CompletableFuture<Void> released = new CompletableFuture<>();
+    /** Completes once the gateway has nothing more to hear on it. */
+    private final CompletableFuture<Void> parted = new CompletableFuture<>();
+
     private volatile boolean hasEndedWell;
     private volatile Moment goodUntil;
     private volatile Long heardAt;
+    private volatile int leaseMs;
+    /** The detour that it relies on, and when that should have reported its lease again. */
+    private volatile Departures keeper;
+
+    private volatile Moment keptUntil;
+    /** The answer to every further call. */
+    private volatile Answer last;
 
     private ClientCall<Request, Response> call;
     private final ArrayDeque<Request> outbox = new ArrayDeque<>();
-    /** When each message left, but for the first so many that are forgotten. */
-    private final ArrayDeque<Moment> departures = new ArrayDeque<>();
+    private final Departures sent = new Departures();
 
     private final List<leasehold.v1.Row> rows = new ArrayList<>();
-    private long forgotten;
     private long serial;
     /** A call has left that may be answered with a token. */
     private boolean mayHold;
 
+    private boolean isReleased;
+
     private CompletableFuture<Answer> waiting;
-    /** The answer to every further call. */
-    private Answer last;
+    private ScheduledFuture<?> partingEnd;
 
     /** It releases the connection when it ends. */
-    Stream(Connection at, Supplier<CompletableFuture<Void>> signal) {
+    Stream(Connection at, Members members, int leaseMs, Supplier<CompletableFuture<Void>> signal) {
         this.at = at;
+        this.members = members;
+        this.leaseMs = leaseMs;
         this.signal = signal;
+        number = members.nextNumber();
+    }
+
+    int leaseMs() {
+        return leaseMs;
+    }
+
+    /**
+     * A transaction cannot go on without its own connection, so it is given up once that has brought nothing for two leases.
+     * Pings that come show that TCP works both ways, however slowly.
+     */
+    boolean isStuck() {
+        long lease = leaseMs;
+        long unconfirmedMs = sent.unconfirmedMs();
+        if (last != null || unconfirmedMs <= lease / 2 || unconfirmedMs >= lease + Connection.MAX_LEASE_MS)
+            return false;
+        Long heard = heardAt;
+        return unconfirmedMs < 2 * lease
+                || (heard != null && TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - heard) < 2 * lease);
+    }
+
+    boolean hasKeeper() {
+        Moment until = keptUntil;
+        return until != null && until.leftMs() > 0;
+    }
+
+    /** On the detour's event loop. Says whether it relies on that detour. It stays with the first, so that the others end. */
+    boolean takeFromDetour(Lease report, Departures ofDetour) {
+        Moment from = ofDetour.confirm(report.getReceived());
+        at.loop.execute(() -> {
+            noteLease(report, from);
+            afterSignal(() -> {});
+        });
+        if (!isStuck() || (!ofDetour.equals(keeper) && hasKeeper())) return false;
+        keeper = ofDetour;
+        // A detour pings every fifth of a lease, and at least every second.
+        keptUntil = Moment.now().plus(Math.min(leaseMs / 3, 1500));
+        return true;
+    }
+
+    private void noteLease(Lease report, Moment from) {
+        if (last != null || report.getSerial() <= serial) return;
+        serial = report.getSerial();
+        goodUntil = from.plus(report.getGoodMs());
     }
 
     /** For how long the locks are proven to last. */
@@ -81,10 +138,11 @@ final class Stream extends ClientCall.Listener<Response> {
     /** Breaks the stream if that is silent for {@code firstMs}, or for {@code patienceMs} after any message. */
     Answer exchange(List<Request> messages, long firstMs, long patienceMs) {
         var answer = new CompletableFuture<Answer>();
+        var end = Countdown.endOf(answer);
         Long heard = heardAt;
         at.loop.execute(() -> send(messages, answer));
         for (var limit = new Countdown(firstMs);
-                !new Countdown(Math.min(limit.leftMs(), Countdown.TICK_MS)).await(answer); ) {
+                !new Countdown(Math.min(limit.leftMs(), Countdown.TICK_MS)).await(end); ) {
             Long latest = heardAt;
             if (latest != null && !latest.equals(heard)) {
                 heard = latest;
@@ -96,10 +154,10 @@ final class Stream extends ClientCall.Listener<Response> {
         return answer.join();
     }
 
-    /** Completes when it needs its connection no more. */
+    /** Completes once its connection may be closed. */
     CompletableFuture<Void> cancel() {
         at.loop.execute(() -> end(CANCELLED));
-        return released;
+        return parted;
     }
 
     private void send(List<Request> messages, CompletableFuture<Answer> answer) {
@@ -113,6 +171,7 @@ final class Stream extends ClientCall.Listener<Response> {
             call = at.newCall(GatewayGrpc.getTransactMethod());
             call.start(this, new Metadata());
             call.request(Integer.MAX_VALUE);
+            members.add(this);
         }
         onReady();
     }
@@ -130,7 +189,7 @@ final class Stream extends ClientCall.Listener<Response> {
                 || message.hasToken()
                 || message.hasResume()
                 || message.hasRerun();
-        departures.add(Moment.now());
+        sent.add();
         call.sendMessage(message);
     }
 
@@ -140,11 +199,8 @@ final class Stream extends ClientCall.Listener<Response> {
         if (last != null) return;
         heardAt = System.nanoTime();
         Lease lease = message.getLease();
-        if (lease.getSerial() > serial && lease.getReceived() > 0) {
-            for (; forgotten + 1 < lease.getReceived() && departures.size() > 1; forgotten++) departures.remove();
-            serial = lease.getSerial();
-            goodUntil = departures.element().plus(lease.getGoodMs());
-        }
+        if (lease.getReceived() > 0) noteLease(lease, sent.confirm(lease.getReceived()));
+        if (message.hasResumed()) leaseMs = message.getResumed().getLeaseMs();
         switch (message.getKindCase()) {
             case KIND_NOT_SET -> {}
             case PING ->
@@ -170,19 +226,26 @@ final class Stream extends ClientCall.Listener<Response> {
     @Override
     public void onClose(Status status, Metadata trailers) {
         call = null;
+        if (heardAt == null) at.miss(last != null);
         if (last != null) release();
         else end(new Answer(null, status));
     }
 
-    /** A gateway keeps the locks of a stream that only breaks. */
+    /**
+     * A gateway keeps the locks of a stream that only breaks, and after a reset nginx drops its connection to the gateway. So
+     * only a read that is under way is reset at once.
+     */
     private void end(Answer end) {
         if (last != null) return;
         last = end;
         hasEndedWell = end.message() != null && !end.message().hasEnded();
         goodUntil = null;
         outbox.clear();
+        members.remove(this);
+        boolean mustCancel = mayHold && end.message() == null;
+        boolean isIdle = end.message() != null || (waiting == null && heardAt != null);
         answer(end);
-        afterSignal(mayHold && end.message() == null ? this::part : this::release);
+        afterSignal(mustCancel || isIdle ? () -> part(mustCancel) : this::release);
     }
 
     @SuppressWarnings("FutureReturnValueIgnored")
@@ -192,19 +255,22 @@ final class Stream extends ClientCall.Listener<Response> {
         else told.thenRunAsync(next, at.loop);
     }
 
-    @SuppressWarnings("FutureReturnValueIgnored")
-    private void part() {
+    private void part(boolean mustCancel) {
         if (call == null) {
             release();
             return;
         }
-        call.sendMessage(Request.newBuilder().setCancel(true).build());
+        if (mustCancel) call.sendMessage(Request.newBuilder().setCancel(true).build());
+        else parted.complete(null);
         call.halfClose();
-        at.loop.schedule(this::release, PARTING_MS, TimeUnit.MILLISECONDS);
+        partingEnd = at.loop.schedule(this::release, PARTING_MS, TimeUnit.MILLISECONDS);
     }
 
     private void release() {
-        if (!released.complete(null)) return;
+        if (isReleased) return;
+        isReleased = true;
+        parted.complete(null);
+        if (partingEnd != null) partingEnd.cancel(false);
         if (call != null) call.cancel("the transaction has ended", null);
         at.release();
     }

@@ -1,5 +1,10 @@
 package leasehold;
 
+import io.grpc.ChannelCredentials;
+import io.grpc.netty.shaded.io.grpc.netty.GrpcSslContexts;
+import io.grpc.netty.shaded.io.grpc.netty.NettySslContextChannelCredentials;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslContextBuilder;
+import io.grpc.netty.shaded.io.netty.handler.ssl.SslProvider;
 import java.io.ByteArrayInputStream;
 import java.io.FileInputStream;
 import java.io.IOException;
@@ -27,11 +32,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
 import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509ExtendedTrustManager;
@@ -46,7 +53,7 @@ import leasehold.LeaseholdException.Invalid;
 final class TlsFolder {
     private static final Pattern BLOCK = Pattern.compile("-----BEGIN ([^-]+)-----([^-]+)-----END");
 
-    record Identity(X500Principal issuer, BigInteger serial) {}
+    private record Identity(X500Principal issuer, BigInteger serial) {}
 
     /** Replaced whenever the files are. */
     record Certificates(List<String> files, KeyManager own, X509ExtendedTrustManager authorities) {
@@ -72,8 +79,17 @@ final class TlsFolder {
         return certificates;
     }
 
-    boolean isRevoked(Identity peer) {
-        return revoked.contains(peer);
+    boolean hasRevokedPeer(SSLSession session) {
+        try {
+            return isRevoked((X509Certificate) session.getPeerCertificates()[0]);
+        } catch (SSLPeerUnverifiedException e) {
+            // Its handshake is still under way.
+            return false;
+        }
+    }
+
+    private boolean isRevoked(X509Certificate leaf) {
+        return revoked.contains(new Identity(leaf.getIssuerX500Principal(), leaf.getSerialNumber()));
     }
 
     /** Takes up the files that are usable. */
@@ -94,9 +110,19 @@ final class TlsFolder {
         }
     }
 
-    /** Tells of each gateway that it accepts. */
-    TrustManager trust(Certificates with, Consumer<Identity> accepted) {
-        return new Trust(with.authorities(), accepted);
+    TrustManager trust(Certificates with) {
+        return new Trust(with.authorities());
+    }
+
+    /** With Java's own TLS. Netty's native one takes no Ed25519 key, on either side. */
+    ChannelCredentials credentials(Certificates with) {
+        var builder = SslContextBuilder.forClient().keyManager(with.own()).trustManager(trust(with));
+        try {
+            return NettySslContextChannelCredentials.create(
+                    GrpcSslContexts.configure(builder, SslProvider.JDK).build());
+        } catch (SSLException e) {
+            throw unusable("cert.pem and key.pem", e);
+        }
     }
 
     private synchronized void readCertificates() {
@@ -163,9 +189,13 @@ final class TlsFolder {
                     case "RSA" -> "SHA256withRSA";
                     default -> algorithm;
                 });
+        // Java's Ed25519 verifies no empty message.
+        byte[] message = certificate.getEncoded();
         proof.initSign(key);
+        proof.update(message);
         byte[] signed = proof.sign();
         proof.initVerify(certificate.getPublicKey());
+        proof.update(message);
         if (!proof.verify(signed)) throw new GeneralSecurityException("the key is not the certificate's");
         return key;
     }
@@ -198,11 +228,9 @@ final class TlsFolder {
     /** Java's own check of revocations would refuse every gateway of an authority that has no list yet. */
     private final class Trust extends X509ExtendedTrustManager {
         private final X509ExtendedTrustManager authorities;
-        private final Consumer<Identity> accepted;
 
-        Trust(X509ExtendedTrustManager authorities, Consumer<Identity> accepted) {
+        Trust(X509ExtendedTrustManager authorities) {
             this.authorities = authorities;
-            this.accepted = accepted;
         }
 
         @Override
@@ -220,9 +248,7 @@ final class TlsFolder {
         }
 
         private void accept(X509Certificate leaf) throws CertificateException {
-            Identity peer = new Identity(leaf.getIssuerX500Principal(), leaf.getSerialNumber());
-            if (isRevoked(peer)) throw new CertificateException("it has been revoked");
-            accepted.accept(peer);
+            if (isRevoked(leaf)) throw new CertificateException("it has been revoked");
         }
 
         @Override

@@ -144,7 +144,7 @@ public final class Watch implements AutoCloseable {
     @Override
     public void close() {
         if (isClosed.getAndSet(true)) {
-            hasClosed.join();
+            Countdown.join(hasClosed);
             return;
         }
         try {

@@ -235,11 +235,11 @@ class ClientTest {
 
     @Test
     void tcpIsToldToResendSoonAndNotToGiveUp() {
-        var socket = (EpollSocketChannel) Connection.socket(1500);
+        var socket = (EpollSocketChannel) Sockets.open();
         assertEquals(Connection.MAX_LEASE_MS, socket.config().getTcpUserTimeout());
         String[] kernel = System.getProperty("os.version").split("\\D", -1);
         boolean canCap = Integer.parseInt(kernel[0]) * 1000 + Integer.parseInt(kernel[1]) >= 6015;
-        if (canCap) assertEquals(1500, socket.config().getOption(Connection.RTO_MAX_MS));
+        if (canCap) assertEquals(1000, socket.config().getOption(Sockets.RTO_MAX_MS));
         socket.unsafe().closeForcibly();
     }
 }

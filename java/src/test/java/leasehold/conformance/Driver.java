@@ -71,8 +71,9 @@ public final class Driver {
     private Driver() {}
 
     public static void main(String[] args) throws IOException {
-        OUTPUT.println(JSON.toJson(
-                Map.of("features", List.of("cancel", "cancel_any", "lease_signal", "renewal", "reuse", "stall"))));
+        OUTPUT.println(JSON.toJson(Map.of(
+                "features",
+                List.of("cancel", "cancel_any", "detour", "ed25519", "lease_signal", "renewal", "reuse", "stall"))));
         var input = new BufferedReader(new InputStreamReader(System.in, StandardCharsets.UTF_8));
         for (String line = input.readLine(); line != null; line = input.readLine()) {
             var request = JsonParser.parseString(line).getAsJsonObject();

@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.io.File;
 import java.io.IOException;
-import java.lang.reflect.InvocationTargetException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -28,51 +27,43 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The open bugs of docs/known-issues.md that only Java has. Each scene has its own JVM, and is expected to fail. */
+/** Scenes that each need a JVM with settings of its own. */
 @Timeout(240)
-class OpenBugsTest {
+class OwnJvmTest {
     private static final String GATEWAY = System.getenv("LEASEHOLD_GATEWAY");
     private static final String WELL = "all is well";
 
     @Test
     void callsOnTheCommonPoolDoNotRunInsideEachOther() throws Exception {
-        stillFails("they nest", "pool", "-Djava.util.concurrent.ForkJoinPool.common.parallelism=2");
-    }
-
-    @Test
-    void tcpIsToldToResendSoonAlthoughNothingCanRunFromTheTemporaryFolder() throws Exception {
-        stillFails("it has no cap", "socket", "-Djava.io.tmpdir=/proc");
+        goesWell("pool", "-Djava.util.concurrent.ForkJoinPool.common.parallelism=2");
     }
 
     @Test
     void aProgramInOneJarConnects() throws Exception {
-        stillFails("it finds no resolver", "jar", "-Dunused");
+        goesWell("jar", "-Dunused");
     }
 
     @Test
     void aDeadAddressOfANameIsPassedOver(@TempDir Path folder) throws Exception {
         Path hosts = Files.writeString(folder.resolve("hosts"), "127.0.0.1 gateways\n127.0.0.2 gateways\n");
-        stillFails("a call waits for it", "name", "-Djdk.net.hosts.file=" + hosts);
+        goesWell("name", "-Djdk.net.hosts.file=" + hosts);
     }
 
-    /** Once its bug is fixed, a scene says {@link #WELL}. */
-    private static void stillFails(String saying, String scene, String flag) throws Exception {
+    private static void goesWell(String scene, String flag) throws Exception {
         String java = System.getProperty("java.home") + "/bin/java";
         String classes = System.getProperty("java.class.path");
         Process run = new ProcessBuilder(
-                        java, "-XX:TieredStopAtLevel=1", flag, "-cp", classes, OpenBugsTest.class.getName(), scene)
+                        java, "-XX:TieredStopAtLevel=1", flag, "-cp", classes, OwnJvmTest.class.getName(), scene)
                 .redirectErrorStream(true)
                 .start();
         String said = new String(run.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-        assertEquals(saying, said.lines().reduce("", (earlier, line) -> line), said);
+        assertEquals(WELL, said.lines().reduce("", (earlier, line) -> line), said);
     }
 
     public static void main(String[] scene) throws Exception {
         System.out.println(
                 switch (scene[0]) {
                     case "pool" -> onTheCommonPool();
-                    case "socket" ->
-                        Connection.socket(1500).getClass().getName().contains("Epoll") ? WELL : "it has no cap";
                     case "jar" -> inOneJar();
                     default -> besideADeadAddress();
                 });
@@ -105,30 +96,25 @@ class OpenBugsTest {
         return deepest.get() == 1 ? WELL : "they nest";
     }
 
-    /** One jar has one file of each name, and Maven's plugins keep that of the first dependency. */
+    /** One jar has one file of each name, so in some order of the dependencies grpc-core's are lost. */
     private static String inOneJar() throws Exception {
         List<URL> jars = new ArrayList<>();
         for (String path : System.getProperty("java.class.path").split(File.pathSeparator, -1))
             jars.add(new File(path).toURI().toURL());
         var merged = new URLClassLoader(jars.toArray(URL[]::new), ClassLoader.getPlatformClassLoader()) {
             @Override
-            public Enumeration<URL> findResources(String name) {
-                URL first = findResource(name);
-                return Collections.enumeration(first == null ? List.of() : List.of(first));
+            public Enumeration<URL> findResources(String name) throws IOException {
+                var all = Collections.list(super.findResources(name));
+                if (all.size() > 1) all.removeIf(one -> one.getPath().contains("grpc-core"));
+                return Collections.enumeration(all);
             }
         };
-        try {
-            var read =
-                    merged.loadClass(OpenBugsTest.class.getName()).getDeclaredMethod("read", String.class, int.class);
-            read.setAccessible(true);
-            return (boolean) read.invoke(null, GATEWAY, 60) ? WELL : "it is unavailable";
-        } catch (InvocationTargetException e) {
-            if (!e.getCause().toString().contains("NameResolverProvider")) throw e;
-            return "it finds no resolver";
-        }
+        var read = merged.loadClass(OwnJvmTest.class.getName()).getDeclaredMethod("read", String.class, int.class);
+        read.setAccessible(true);
+        return (boolean) read.invoke(null, GATEWAY, 60) ? WELL : "it is unavailable";
     }
 
-    /** A port whose queue is full drops what comes, as a dead machine does. Each client draws its address. */
+    /** A port whose queue is full drops what comes, as a dead machine does. Each client draws its address, and Netty would dial that for 30 s. */
     private static String besideADeadAddress() throws IOException {
         int port = Integer.parseInt(GATEWAY.substring(GATEWAY.indexOf(':') + 1));
         List<Socket> queue = new ArrayList<>();
@@ -141,7 +127,7 @@ class OpenBugsTest {
             }
             var threads = Executors.newCachedThreadPool();
             var reads = IntStream.range(0, 30)
-                    .mapToObj(client -> CompletableFuture.supplyAsync(() -> read("gateways:" + port, 4), threads))
+                    .mapToObj(client -> CompletableFuture.supplyAsync(() -> read("gateways:" + port, 25), threads))
                     .toList();
             return reads.stream().allMatch(CompletableFuture::join) ? WELL : "a call waits for it";
         }
