@@ -38,12 +38,13 @@ def a_call_that_was_cancelled_does_not_make_its_connection_pass_for_silent(w: Wo
     assert app.get(w.key) is None
 
 
-@case(slow=True)
-def it_leaves_a_gateway_that_is_cut_off_though_each_call_is_cancelled(w: World) -> None:
+@case(slow=True, after_ms=[300, 2000])
+def it_leaves_a_gateway_that_is_cut_off_though_each_call_is_cancelled(w: World, after_ms: int) -> None:
+    """The longer ones get pings."""
     w.needs("cancel_any")
     gateway, links = w.gateway_with_links()
     app = w.client(Proxy(gateway.address), w.proxy(), timeout_ms=4000)
     app.put(w.key, "ann")
     for link in links:
         link.cut("requests")
-    eventually(lambda: tries(lambda: app.get(w.key, cancel_after_ms=300), "cancelled") == "ann", 60)
+    eventually(lambda: tries(lambda: app.get(w.key, cancel_after_ms=after_ms), "cancelled") == "ann", 60)

@@ -2,7 +2,6 @@ package leasehold
 
 import (
 	"context"
-	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -35,6 +34,8 @@ type connection struct {
 	askedAt atomic.Pointer[time.Time]
 	// The calls that were cancelled unanswered, and that the peer may have yet to read.
 	abandoned atomic.Int32
+	// Its gateway could not give a timestamp, and the pool has yet to hear of that.
+	isRefusing atomic.Bool
 
 	// The pool's mutex guards these.
 	calls              int
@@ -88,7 +89,7 @@ func (c *connection) hear() {
 	}
 }
 
-// miss takes the end of a call that has had no word. If that was cancelled, a question of the client's own takes its place.
+// miss takes the end of a call that has had no answer. If that was cancelled, a question of the client's own takes its place.
 func (c *connection) miss(isCancelled bool) {
 	if !isCancelled {
 		c.askedAt.Store(nil)
@@ -101,7 +102,7 @@ func (c *connection) miss(isCancelled bool) {
 	}
 }
 
-// followUp ends once the peer has read all earlier streams. The connection owes no more if its gateway reaches the cluster.
+// followUp ends once the peer has read all earlier streams, and shows whether its gateway reaches the cluster.
 func (c *connection) followUp() {
 	call, err := c.Transact(context.Background())
 	if err == nil {
@@ -110,13 +111,13 @@ func (c *connection) followUp() {
 	}
 	for err == nil {
 		var answer *pb.Response
-		if answer, err = call.Recv(); answer.GetStartTs() != 0 {
+		if answer, err = call.Recv(); answer.GetEnded() != nil || answer.GetError().GetTryAnotherGateway() {
+			c.isRefusing.Store(true)
+		} else if answer.GetStartTs() != 0 {
 			c.hear()
 		}
 	}
-	if err != io.EOF {
-		c.miss(false)
-	}
+	c.miss(false)
 }
 
 func (c *connection) isChoked() bool { return c.abandoned.Load() >= mostAbandoned }

@@ -95,6 +95,10 @@ func (p *pool) choose() (wanted, spare *connection, err error) {
 			p.retire(func(other *connection) bool { return other == one })
 			return p.choose()
 		}
+		if one.isRefusing.Swap(false) && !one.isStale {
+			p.avoidLocked(to, true)
+			return p.choose()
+		}
 		if !to.certificates().stillTrust(one.builtOn) {
 			p.retire(func(other *connection) bool { return other == one })
 			return p.choose()

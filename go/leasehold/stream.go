@@ -57,7 +57,7 @@ const parting = time.Second
 
 func openStream(from *pool, at *connection, lease time.Duration, signal func()) *stream {
 	ctx, cancel := context.WithCancel(context.Background())
-	s := &stream{from: from, at: at, lease: lease, signal: signal, cancel: cancel, done: ctx}
+	s := &stream{from: from, at: at, lease: lease, isAsking: true, signal: signal, cancel: cancel, done: ctx}
 	s.toSend, s.news = make(chan struct{}, 1), make(chan struct{}, 1)
 	from.join(s)
 	go func() {
@@ -68,9 +68,9 @@ func openStream(from *pool, at *connection, lease time.Duration, signal func()) 
 			err = s.read(call)
 		}
 		s.mu.Lock()
-		wasHeard, isCancelled := !s.heardAt.IsZero() || s.last != nil, s.failure != nil
+		isUnanswered, isCancelled := s.isAsking && s.last == nil, s.failure != nil
 		s.mu.Unlock()
-		if !wasHeard {
+		if isUnanswered {
 			at.miss(isCancelled)
 		}
 		if !s.hasEnded() {

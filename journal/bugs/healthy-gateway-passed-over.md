@@ -10,6 +10,7 @@ Java leaves a name's addresses to gRPC, which dials one at a time, for 30 s each
 
 **Fix.** A call that fails stops that clock. One that is cancelled unanswered leaves a request for a timestamp in its place, so a connection is silent only if a question is really open on it. A stale connection's silence no longer moves the client.
 A health check would have been cheaper, but a gateway that is cut off from the cluster answers that, and a client whose calls all have short deadlines would have stayed there.
+Such a client did stay if its calls lasted long enough to get a ping. It now moves on when that request fails.
 
 Java has a balancing policy of its own, `Dialler`, which resolves the name and dials the next address after 250 ms.
 

@@ -49,6 +49,8 @@ final class Connection {
     final TlsFolder.Certificates builtOn;
     /** Its calls, and one for the pool until that retires it. */
     final AtomicInteger users = new AtomicInteger(1);
+    /** Its gateway could not give a timestamp, and the pool has yet to hear of that. */
+    final AtomicBoolean isRefusing = new AtomicBoolean();
     /** The pool's lock guards these. */
     boolean isStale;
 
@@ -147,24 +149,25 @@ final class Connection {
         return since != null && TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - since) > ms;
     }
 
-    /** Takes the end of a call that has had no word. If that was cancelled, a question of the client's own takes its place. */
+    /** Takes the end of a call that has had no answer. If that was cancelled, a question of the client's own takes its place. */
     void miss(boolean isCancelled) {
         if (!isCancelled) askedAt = null;
         else if (abandoned.incrementAndGet() == 1) followUp(1);
     }
 
-    /** It ends once the peer has read all earlier streams. The connection owes no more if its gateway reaches the cluster. */
+    /** It ends once the peer has read all earlier streams, and shows whether its gateway reaches the cluster. */
     private void followUp(int calls) {
         var call = newCall(GatewayGrpc.getTransactMethod());
         var listener = new ClientCall.Listener<Response>() {
             @Override
             public void onMessage(Response answer) {
                 if (answer.hasStartTs()) hear();
+                else if (answer.hasEnded() || answer.getError().getTryAnotherGateway()) isRefusing.set(true);
             }
 
             @Override
             public void onClose(Status status, Metadata trailers) {
-                if (!status.isOk()) miss(false);
+                miss(false);
                 int later = abandoned.addAndGet(-calls);
                 if (later > 0) followUp(later);
             }

@@ -108,6 +108,10 @@ final class Pool {
                 retire(one);
                 return choose();
             }
+            if (one.isRefusing.getAndSet(false) && !one.isStale) {
+                avoid(to, true);
+                return choose();
+            }
             boolean isOutdated = !Objects.equals(one.builtOn, to.certificates());
             if (isOutdated && !to.certificates().stillTrust(one.builtOn)) {
                 retire(one);

@@ -226,7 +226,6 @@ final class Stream extends ClientCall.Listener<Response> {
     @Override
     public void onClose(Status status, Metadata trailers) {
         call = null;
-        if (heardAt == null) at.miss(last != null);
         if (last != null) release();
         else end(new Answer(null, status));
     }
@@ -244,6 +243,7 @@ final class Stream extends ClientCall.Listener<Response> {
         members.remove(this);
         boolean mustCancel = mayHold && end.message() == null;
         boolean isIdle = end.message() != null || (waiting == null && heardAt != null);
+        if (!isIdle) at.miss(end.equals(CANCELLED));
         answer(end);
         afterSignal(mustCancel || isIdle ? () -> part(mustCancel) : this::release);
     }
