@@ -330,8 +330,6 @@ def a_connection_that_stays_stuck_loses_its_locks(w: World) -> None:
 
 @case(slow=True, heavy=True, direction=["requests", "replies"])
 def a_message_may_take_longer_than_the_timeout_on_a_slow_link(w: World, direction: str) -> None:
-    if direction == "replies":
-        w.needs("keep_alive")
     app = w.client(way := w.proxy(), lease_ms=LONG_MS, timeout_ms=5000)
     way.bytes_per_second[direction] = 130_000
     with app.transaction() as txn:

@@ -8,7 +8,7 @@ from harness.balancers import start_balancer
 from harness.proxy import Proxy
 from harness.remote import Client, fails, tries
 from harness.servers import eventually
-from harness.world import World, case, later
+from harness.world import LONG_MS, World, case, later
 
 
 def put_each(w: World, values: str) -> None:
@@ -283,3 +283,18 @@ def an_unread_watch_holds_up_no_transaction_or_acknowledgement_behind_a_proxy(w:
         watches[0].call("acknowledge", cursor=first["cursor"])
     assert [w.db.get(seat + w.key) for seat in "12"] == ["ann", "ann"]
     assert watches[0].values(24) == ["x" * 500_000] * 24
+
+
+@case(heavy=True, slow=True)
+def the_watches_of_a_dead_machine_make_room_for_others(w: World) -> None:
+    app = w.client(gateway := w.gateway())
+    dead = w.client(way := Proxy(gateway.address), timeout_ms=LONG_MS)
+    holder = w.client(cut := Proxy(gateway.address), lease_ms=LONG_MS, timeout_ms=LONG_MS).transaction()
+    holder.lock([w.key])
+    for watch in [dead.begin_watch(prefix=w.key) for _ in range(256)]:
+        watch()
+    cut.cut()
+    way.cut()
+    eventually(lambda: tries(lambda: app.watch(prefix=w.key), "overloaded", "unavailable"), 120)
+    cut.heal()
+    assert holder.commit(), "a connection with a lease may be silent for longer"

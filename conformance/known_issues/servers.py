@@ -9,8 +9,6 @@ import time
 from pathlib import Path
 
 from cases.tls import HOSTS, Secured, certs
-from harness.proxy import Proxy
-from harness.remote import tries
 from harness.servers import BINARY, Gateway, Process, address_of, eventually, reserved_address
 from harness.world import LONG_MS, World
 from known_issues import open_bug, should
@@ -30,30 +28,6 @@ def found(w: World, address: str, *flags: str, tls: Path | str = "") -> Process:
 def stop(process: Process) -> None:
     process.terminate()
     process.wait()
-
-
-@open_bug("python", heavy=True)
-def scans_stay_within_a_gateways_memory(w: World) -> None:
-    def peak_mib() -> int:
-        return int(Path(f"/proc/{gateway.process.pid}/status").read_text().split("VmHWM:")[1].split()[0]) >> 10
-
-    w.db.run(lambda txn: txn.put_all([(f"{w.key}{number}", "." * 20_000) for number in range(200)]))
-    app = w.client(gateway := w.gateway("--memory-mib", "8"), lease_ms=LONG_MS, timeout_ms=LONG_MS)
-    app.get(w.key)
-    before = peak_mib()
-    for _ in range(100):
-        tries(lambda: app.transaction().scan_iter(prefix=w.key).read(1), "overloaded")
-        should(peak_mib() - before < 64, "it takes eight times its flag")
-
-
-@open_bug("python", heavy=True, slow=True)
-def the_watches_of_a_dead_machine_make_room_for_others(w: World) -> None:
-    dead = w.client(way := Proxy((gateway := w.gateway()).address), timeout_ms=LONG_MS)
-    for watch in [dead.begin_watch(prefix=w.key) for _ in range(256)]:
-        watch()
-    way.cut()
-    app = w.client(gateway)
-    should(tries(lambda: app.watch(prefix=w.key), "overloaded", "unavailable"), "they keep their places")
 
 
 @open_bug("python")

@@ -119,6 +119,7 @@ func (s *settings) options(runID uint64) *pb.Options {
 		PingMs: new(uint32(s.timeout.Milliseconds() / 4)),
 		// Nothing is sent ahead of an answer.
 		CommitDespiteErrors: true,
+		TakesSplitValues:    true,
 	}
 }
 

@@ -149,6 +149,7 @@ func (s *stream) depart() (message *pb.Request, isLast bool) {
 
 func (s *stream) read(call pb.Gateway_TransactClient) error {
 	var rows []*pb.Row
+	isInValue := false
 	for {
 		message, err := call.Recv()
 		if err != nil {
@@ -160,7 +161,12 @@ func (s *stream) read(call pb.Gateway_TransactClient) error {
 			s.end(message, nil)
 			continue
 		case *pb.Response_Rows:
-			rows = append(rows, kind.Rows.Rows...)
+			parts := kind.Rows.Rows
+			if isInValue && len(rows) > 0 && len(parts) > 0 {
+				last := rows[len(rows)-1]
+				last.Value, parts = append(last.Value, parts[0].Value...), parts[1:]
+			}
+			rows, isInValue = append(rows, parts...), kind.Rows.MoreOfValue
 			if !kind.Rows.More {
 				kind.Rows.Rows, rows = rows, nil
 			}

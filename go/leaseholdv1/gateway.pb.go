@@ -1331,9 +1331,11 @@ type Options struct {
 	Serializable bool `protobuf:"varint,12,opt,name=serializable,proto3" json:"serializable,omitempty"`
 	// A W3C `traceparent`. If it is sampled, a gateway with `--traces` exports the transaction's spans under it.
 	// One that is malformed is ignored. `Transact` also takes it from the metadata of that name.
-	Traceparent   string `protobuf:"bytes,13,opt,name=traceparent,proto3" json:"traceparent,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Traceparent string `protobuf:"bytes,13,opt,name=traceparent,proto3" json:"traceparent,omitempty"`
+	// A large value may come in several messages, so that pings pass it: see `Rows.more_of_value`.
+	TakesSplitValues bool `protobuf:"varint,14,opt,name=takes_split_values,json=takesSplitValues,proto3" json:"takes_split_values,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Options) Reset() {
@@ -1456,6 +1458,13 @@ func (x *Options) GetTraceparent() string {
 		return x.Traceparent
 	}
 	return ""
+}
+
+func (x *Options) GetTakesSplitValues() bool {
+	if x != nil {
+		return x.TakesSplitValues
+	}
+	return false
 }
 
 type Member struct {
@@ -2817,14 +2826,16 @@ func (x *Ping) GetLeaseInDoubt() bool {
 type Rows struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Rows  []*Row                 `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
-	// The answer goes on in another message.
+	// The answer goes on in another message, and its last may have no rows. A ping follows, and further ones wait for its echo.
 	More bool `protobuf:"varint,2,opt,name=more,proto3" json:"more,omitempty"`
 	// Only with `Scan.one_page`: the `start` of the next, or with `reverse` its `end`. Unset at the end of the range or the limit.
 	Rest []byte `protobuf:"bytes,3,opt,name=rest,proto3,oneof" json:"rest,omitempty"`
 	// In the last message of the answer to a `Lock` with groups: the index of the one that it has taken.
 	Group *uint32 `protobuf:"varint,4,opt,name=group,proto3,oneof" json:"group,omitempty"`
 	// In the last message of the answer to `next_page`: the scan is still open.
-	HasNextPage   bool `protobuf:"varint,5,opt,name=has_next_page,json=hasNextPage,proto3" json:"has_next_page,omitempty"`
+	HasNextPage bool `protobuf:"varint,5,opt,name=has_next_page,json=hasNextPage,proto3" json:"has_next_page,omitempty"`
+	// With `more`, and only for `Options.takes_split_values`: the last row's value goes on in the next message's first row.
+	MoreOfValue   bool `protobuf:"varint,6,opt,name=more_of_value,json=moreOfValue,proto3" json:"more_of_value,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2890,6 +2901,13 @@ func (x *Rows) GetGroup() uint32 {
 func (x *Rows) GetHasNextPage() bool {
 	if x != nil {
 		return x.HasNextPage
+	}
+	return false
+}
+
+func (x *Rows) GetMoreOfValue() bool {
+	if x != nil {
+		return x.MoreOfValue
 	}
 	return false
 }
@@ -4625,7 +4643,7 @@ const file_leasehold_v1_gateway_proto_rawDesc = "" +
 	"\tgive_back\x18\x04 \x01(\v2\x13.leasehold.v1.EmptyH\x00R\bgiveBack\x12-\n" +
 	"\x06detach\x18\x05 \x01(\v2\x13.leasehold.v1.EmptyH\x00R\x06detach\x12/\n" +
 	"\aresumed\x18\x06 \x01(\v2\x15.leasehold.v1.ResumedR\aresumedB\x06\n" +
-	"\x04call\"\x8e\x04\n" +
+	"\x04call\"\xbc\x04\n" +
 	"\aOptions\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
 	"\blease_ms\x18\x02 \x01(\rR\aleaseMs\x12\x16\n" +
@@ -4642,7 +4660,8 @@ const file_leasehold_v1_gateway_proto_rawDesc = "" +
 	"\vresume_turn\x18\v \x01(\rB\x02\x18\x01H\x04R\n" +
 	"resumeTurn\x88\x01\x01\x12\"\n" +
 	"\fserializable\x18\f \x01(\bR\fserializable\x12 \n" +
-	"\vtraceparent\x18\r \x01(\tR\vtraceparentB\n" +
+	"\vtraceparent\x18\r \x01(\tR\vtraceparent\x12,\n" +
+	"\x12takes_split_values\x18\x0e \x01(\bR\x10takesSplitValuesB\n" +
 	"\n" +
 	"\b_ping_msB\x0e\n" +
 	"\f_max_hold_msB\x0f\n" +
@@ -4751,13 +4770,14 @@ const file_leasehold_v1_gateway_proto_rawDesc = "" +
 	"\x06serial\x18\x03 \x01(\x04R\x06serial\"D\n" +
 	"\x04Ping\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12$\n" +
-	"\x0elease_in_doubt\x18\x02 \x01(\bR\fleaseInDoubt\"\xac\x01\n" +
+	"\x0elease_in_doubt\x18\x02 \x01(\bR\fleaseInDoubt\"\xd0\x01\n" +
 	"\x04Rows\x12%\n" +
 	"\x04rows\x18\x01 \x03(\v2\x11.leasehold.v1.RowR\x04rows\x12\x12\n" +
 	"\x04more\x18\x02 \x01(\bR\x04more\x12\x17\n" +
 	"\x04rest\x18\x03 \x01(\fH\x00R\x04rest\x88\x01\x01\x12\x19\n" +
 	"\x05group\x18\x04 \x01(\rH\x01R\x05group\x88\x01\x01\x12\"\n" +
-	"\rhas_next_page\x18\x05 \x01(\bR\vhasNextPageB\a\n" +
+	"\rhas_next_page\x18\x05 \x01(\bR\vhasNextPage\x12\"\n" +
+	"\rmore_of_value\x18\x06 \x01(\bR\vmoreOfValueB\a\n" +
 	"\x05_restB\b\n" +
 	"\x06_group\"<\n" +
 	"\x03Row\x12\x10\n" +

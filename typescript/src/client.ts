@@ -297,6 +297,7 @@ export class Client {
       pingMs: Math.ceil(this.#gateways.timeoutMs / 4),
       // It sends nothing ahead of an answer.
       commitDespiteErrors: true,
+      takesSplitValues: true,
       runId: randomId(),
       attempt: 0,
     };

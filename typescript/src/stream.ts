@@ -66,6 +66,7 @@ export class Stream {
   #unsent: Buffer = NOTHING;
   #reader: Reader | undefined;
   #rows: pb.Row[][] = [];
+  readonly #valueParts: Buffer[] = [];
   /** The answer to every further call. */
   #end: Answer | Error | undefined;
 
@@ -148,6 +149,7 @@ export class Stream {
   receive(response: pb.Response): void {
     this.hear(response.lease);
     if (response.resumed) this.leaseMs = response.resumed.leaseMs;
+    if (response.rows) this.#joinValue(response.rows);
     if (response.ping) {
       this.multiplex.echo(this, response.ping.number);
     } else if (response.rows?.more) {
@@ -174,6 +176,14 @@ export class Stream {
 
   cancel(): void {
     if (!this.#end) this.end(new Unavailable("the stream was cancelled"));
+  }
+
+  /** Leaves only whole rows in the message. */
+  #joinValue({ rows, moreOfValue }: pb.Rows): void {
+    const [part, first] = [moreOfValue ? rows.pop()?.value : undefined, rows[0]];
+    if (first?.value && this.#valueParts.length > 0)
+      first.value = Buffer.concat([...this.#valueParts.splice(0), first.value]);
+    if (part) this.#valueParts.push(part);
   }
 
   #answer(answer: Answer | Error): void {

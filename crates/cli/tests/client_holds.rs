@@ -168,7 +168,7 @@ async fn crowded_out(
         txn.put(seat, [7; 100_000]);
         txn.detach(ttl).await.unwrap()
     };
-    let full = store.connect(leasehold::Client::builder().resume_memory(1).timeout(Duration::from_secs(5))).await;
+    let full = store.connect(leasehold::Client::builder().gateway_memory(1).timeout(Duration::from_secs(5))).await;
     let other = full.resume(basket("another seat", MINUTE).await).await.unwrap();
     (full, other, basket("seat", ttl).await)
 }

@@ -5,7 +5,7 @@ use crate::driver::micros;
 use crate::pool::Pool;
 use crate::runtime::Threads;
 use crate::{Client, Error, Result, TxnOptions};
-use leasehold_coordinator::{Config, Memory, ResumeMemory};
+use leasehold_coordinator::{Config, Memory};
 use leasehold_net::parse_address;
 use leasehold_proto::wire::{Purpose, STALL};
 use leasehold_proto::{CLUSTER_VARIABLE, ClusterMap, ClusterName, META, Request, Response, WrongName, limits};
@@ -35,7 +35,7 @@ pub struct ClientBuilder {
     pub(crate) tls: Option<PathBuf>,
     pub(crate) loaded_tls: Option<leasehold_net::Tls>,
     pub(crate) purpose: Purpose,
-    pub(crate) resume_memory: Option<ResumeMemory>,
+    pub(crate) memory: Option<Arc<Memory>>,
 }
 
 impl Default for ClientBuilder {
@@ -54,7 +54,7 @@ impl Default for ClientBuilder {
             tls: None,
             loaded_tls: None,
             purpose: Purpose::Application,
-            resume_memory: None,
+            memory: None,
         }
     }
 }
@@ -125,10 +125,10 @@ impl ClientBuilder {
         ClientBuilder { purpose, ..self }
     }
 
-    /// For a gateway: bounds the large holds that this builder's clients have resumed, together.
+    /// For a gateway: bounds what this builder's clients have resumed, locked and read, together.
     #[doc(hidden)]
-    pub fn resume_memory(self, bytes: usize) -> Self {
-        ClientBuilder { resume_memory: Some(ResumeMemory::new(bytes)), ..self }
+    pub fn gateway_memory(self, bytes: usize) -> Self {
+        ClientBuilder { memory: Some(Memory::of_gateway(bytes).into()), ..self }
     }
 
     /// Fetches the cluster map from whichever endpoint (`host:port`) answers first.
@@ -150,7 +150,7 @@ impl ClientBuilder {
         let threads = Threads::start().await.map_err(cannot_start)?;
         let search = threads.work.spawn(first_map(dialer.clone(), endpoints.clone(), name, self.timeout));
         let map = AbortOnDropHandle::new(search).await.map_err(|error| cannot_start(error.into()))??;
-        let memory = Memory::new(self.resume_memory.clone()).into();
+        let memory = self.memory.clone().unwrap_or_default();
         let config = Config {
             timeout: micros(self.timeout),
             hang_timeout: micros(hang_timeout),

@@ -25,6 +25,7 @@ pub struct Client {
     pub(crate) permissions: Option<Arc<Permissions>>,
     /// It serves one of a gateway's applications.
     is_lent: bool,
+    pub(crate) room: Option<Arc<dyn crate::Room>>,
 }
 
 struct Shared {
@@ -70,6 +71,7 @@ impl Client {
         Client {
             permissions: pool.drivers[0].dialer.permissions(),
             is_lent: false,
+            room: None,
             shared: Arc::new(Shared {
                 pool,
                 hubs: Hubs::default(),
@@ -89,7 +91,14 @@ impl Client {
             shared: self.shared.clone(),
             permissions: permissions.is_limited().then(|| permissions.clone()),
             is_lent: true,
+            room: None,
         }
+    }
+
+    /// A clone whose gets and scans stay within `room`, for a gateway.
+    #[doc(hidden)]
+    pub fn reading_within(&self, room: Arc<dyn crate::Room>) -> Client {
+        Client { room: Some(room), ..self.clone() }
     }
 
     pub(crate) fn pool(&self) -> &Pool {
@@ -119,6 +128,7 @@ impl Client {
             shared: self.shared.clone(),
             permissions: self.pool().drivers[0].dialer.permissions(),
             is_lent: self.is_lent,
+            room: None,
         }
     }
 

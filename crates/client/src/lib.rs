@@ -49,7 +49,7 @@ pub use client::Client;
 pub use holds::FoundHold;
 pub use leasehold_coordinator::{Committed, Cursor, Error, HoldHandle, Lease, Outcome, Stats, Token};
 #[doc(hidden)]
-pub use leasehold_coordinator::{Doubt, Retry};
+pub use leasehold_coordinator::{Doubt, Retry, Room};
 pub use leasehold_proto as proto;
 pub use leasehold_proto::{AbortReason, Bytes, Expect, Holder, Key, NamedSnapshot, Overload, Timestamp, Value, limits};
 pub use load::Loader;

@@ -34,8 +34,8 @@ pub(crate) use ask;
 impl Session {
     pub fn begin(client: &Client, options: Options) -> Result<Session> {
         options.check()?;
-        let (handle, options) =
-            (client.pool().new_handle(), Options { permissions: client.permissions.clone(), ..options });
+        let options = Options { permissions: client.permissions.clone(), room: client.room.clone(), ..options };
+        let handle = client.pool().new_handle();
         client.driver(handle).post_urgent(move |state, _| state.coordinator.begin_as(handle, options));
         Ok(Session { client: client.clone(), handle, trace: Trace::default(), has_posted: false.into() })
     }

@@ -62,6 +62,7 @@ pub struct Options {
     pub nonce: Option<Nonce>,
     /// Those of the certificate that it runs for, if they are limited.
     pub permissions: Option<Arc<Permissions>>,
+    pub room: Option<Arc<dyn crate::Room>>,
 }
 
 impl Default for Options {
@@ -76,6 +77,7 @@ impl Default for Options {
             address: None,
             nonce: None,
             permissions: None,
+            room: None,
         }
     }
 }
@@ -84,6 +86,11 @@ impl Options {
     pub(crate) fn permissions(&self) -> &Permissions {
         static ALL: Permissions = Permissions::ALL;
         self.permissions.as_deref().unwrap_or(&ALL)
+    }
+
+    pub(crate) fn check_room(&self, bytes: usize) -> Result<(), Error> {
+        let fits = self.room.as_ref().is_none_or(|room| room.fits(bytes));
+        fits.then_some(()).ok_or(leasehold_proto::Overload::ClientMemory.into())
     }
 
     pub fn check(&self) -> Result<(), Error> {

@@ -35,7 +35,7 @@ pub use feed::{Committed, FEED_IDLE, FEED_PAUSE, Feed, FeedCall};
 pub use hangs::{RuntimeId, RuntimeState};
 pub use hold_handle::HoldHandle;
 pub use last_commit::LastCommit;
-pub use memory::{Memory, ResumeMemory};
+pub use memory::{Memory, Room};
 pub use offers::Offers;
 pub use retry::{Retry, RetryBudget};
 pub use subscription::Subscription;

@@ -1,5 +1,6 @@
 //! What all of a client's transactions keep in memory, however many coordinators run them.
 
+use leasehold_proto::limits::{MAX_CLIENT_LOCKED_BYTES, MAX_CLIENT_READ_SET_BYTES, MAX_VALUE_BYTES};
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -9,24 +10,69 @@ pub struct Memory {
     pub(crate) locked_values: Bytes,
     pub(crate) read_sets: Bytes,
     pub(crate) resumed: Option<ResumeMemory>,
+    limits: Limits,
+}
+
+#[derive(Debug)]
+struct Limits {
+    locked_values: usize,
+    /// On `read_sets`, for the values that were read, and for the keys, without which a commit may fail.
+    read_values: usize,
+    read_keys: usize,
+    /// A transaction may have this much of each, whatever the others have.
+    assured: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Limits {
+        let (locked_values, read) = (MAX_CLIENT_LOCKED_BYTES, MAX_CLIENT_READ_SET_BYTES);
+        Limits { locked_values, read_values: read, read_keys: read, assured: 0 }
+    }
 }
 
 impl Memory {
-    pub fn new(resumed: Option<ResumeMemory>) -> Memory {
-        Memory { resumed, ..Memory::default() }
+    /// For all the clients of a gateway that has these `bytes` for its requests.
+    pub fn of_gateway(bytes: usize) -> Memory {
+        let locked_values = (bytes / 2).max(4 * MAX_VALUE_BYTES);
+        let limits = Limits { locked_values, read_values: bytes / 8, read_keys: bytes / 4, assured: 64 << 10 };
+        Memory { resumed: Some(ResumeMemory::new(bytes)), limits, ..Memory::default() }
+    }
+
+    /// Each of these three takes what a transaction has, which has been counted but for `more`.
+    pub(crate) fn fits_locked_values(&self, own: usize) -> bool {
+        own <= self.limits.assured || self.locked_values.get() <= self.limits.locked_values
+    }
+
+    pub(crate) fn fits_read_values(&self, own: usize, more: usize) -> bool {
+        own + more <= self.limits.assured || self.read_sets.get() + more <= self.limits.read_values
+    }
+
+    pub(crate) fn fits_read_keys(&self, own: usize) -> bool {
+        own <= self.limits.assured || self.read_sets.get() <= self.limits.read_keys
+    }
+}
+
+/// Bounds what a get or a scan holds of the shards' replies. Past that it fails as overloaded, and has read nothing.
+pub trait Room: Send + Sync {
+    fn fits(&self, bytes: usize) -> bool;
+}
+
+impl std::fmt::Debug for dyn Room {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("Room")
     }
 }
 
 /// Bounds what large holds bring along to their resumers, in all the clients that share it. A hold is let in while any
 /// of it is free, so none is too large.
 #[derive(Clone, Debug)]
-pub struct ResumeMemory {
+pub(crate) struct ResumeMemory {
     limit: usize,
     used: Arc<Bytes>,
 }
 
 impl ResumeMemory {
-    pub fn new(limit: usize) -> ResumeMemory {
+    fn new(limit: usize) -> ResumeMemory {
         ResumeMemory { limit, used: Arc::default() }
     }
 

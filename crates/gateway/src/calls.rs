@@ -1,30 +1,31 @@
 //! Turns each call into the client's, and its result into an answer.
 
+use crate::answer::Answer;
 use crate::api::response::Kind;
 use crate::api::{self, Empty, Response, lock_key, request::Call};
 use crate::kept::Kept;
-use crate::link::Outbox;
-use crate::reads::{Answer, Reader};
+use crate::outbox::Speaker;
+use crate::reads::Source;
 use crate::scans::Scans;
 use leasehold::{Client, Error, Expect, Holder, Key, Range, Result, Retry, Token, Transaction, Value, Waited};
 use std::time::Duration;
 
 const MAX_HELD_KEYS: u64 = 1_000_000;
 
-/// The last message of the call's answer. Those before it go to `outbox`.
+/// The last message of the call's answer. Those before it go to the `speaker`.
 pub async fn execute(
     db: &Client,
     txn: &mut Transaction,
     call: Call,
-    outbox: &Outbox,
+    speaker: &Speaker,
     kept: &mut Kept,
     scans: &mut Scans,
 ) -> Result<Response> {
-    let mut rows = Answer::new(outbox);
+    let mut rows = Answer::new(speaker);
     Ok(match call {
-        Call::Get(call) => Reader::Transaction(txn).get(call, outbox).await?,
-        Call::Scan(call) => Reader::Transaction(txn).scan(call, outbox).await?,
-        Call::NextPage(id) => scans.next_page(id, Reader::Transaction(txn), outbox).await?,
+        Call::Get(call) => scans.reader(Source::Transaction(txn)).get(call, speaker).await?,
+        Call::Scan(call) => scans.reader(Source::Transaction(txn)).scan(call, speaker).await?,
+        Call::NextPage(id) => scans.next_page(id, Source::Transaction(txn), speaker).await?,
         Call::Lock(call) => {
             kept.begin_lock(&call.keys)?;
             let taken = lock(txn, call, &mut rows.group).await;

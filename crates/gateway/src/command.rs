@@ -1,6 +1,7 @@
 //! `leasehold gateway`.
 
 use crate::metrics::Metrics;
+use crate::read_room::ReadMemory;
 use crate::server::gateway_server::SERVICE_NAME;
 use crate::service::Methods;
 use crate::traces::{self, Exporter};
@@ -40,8 +41,8 @@ pub struct Args {
     /// Threads, each with its share of the connections [default: the cores, up to 4]
     #[arg(long, value_parser = clap::value_parser!(u16).range(1..=256))]
     pub threads: Option<u16>,
-    /// Memory for open transactions' writes and keys. Past it, writes and large calls are refused. Watches share
-    /// a quarter as much [default: a quarter of its container's limit, or else 1024]
+    /// Memory for open transactions' writes and keys, past which those are refused. Resumed holds, locked rows, reads
+    /// and watches have shares that follow from it [default: a quarter of its container's limit, or else 1024]
     #[arg(long, default_value_t = container::memory_mib(), hide_default_value = true, value_name = "MIB")]
     #[arg(value_parser = flags::size(flags::MIB, 1..=1 << 24))]
     pub memory_mib: u64,
@@ -86,7 +87,7 @@ async fn serve(args: Args, exporter: Option<&Exporter>) -> Result<()> {
 
     let (metrics, (health, health_service)) = (Arc::new(Metrics::new(tls.as_ref())?), health_reporter());
     let (stop, stopping) = tokio::sync::watch::channel(());
-    let client = Client::builder().purpose(Purpose::Gateway).resume_memory((args.memory_mib as usize) << 20);
+    let client = Client::builder().purpose(Purpose::Gateway).gateway_memory((args.memory_mib as usize) << 20);
     let client = args.cluster.into_iter().fold(client, ClientBuilder::cluster);
     let client = args.security.tls.into_iter().fold(client, ClientBuilder::tls);
     let shared = Shared {
@@ -95,6 +96,7 @@ async fn serve(args: Args, exporter: Option<&Exporter>) -> Result<()> {
         tls: tls.clone(),
         metrics: metrics.clone(),
         write_room: Arc::new(Semaphore::new((args.memory_mib as usize) << 20)),
+        read_memory: ReadMemory::new((args.memory_mib as usize) << 18),
         watch_memory: WatchMemory::new((args.memory_mib as usize) << 18),
         last_commit: Arc::default(),
         tracer: exporter.map(Exporter::tracer),

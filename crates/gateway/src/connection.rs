@@ -2,6 +2,7 @@
 
 use crate::backoff::Backoff;
 use crate::group::{Groups, Members};
+use crate::silence::Silence;
 use leasehold_net::{Access, Credential};
 use leasehold_service::audit::{self, Who};
 use std::io::{self, IoSlice};
@@ -56,6 +57,7 @@ pub struct Connection<T> {
     socket: T,
     caller: Caller,
     backoff: Backoff,
+    silence: Silence,
     /// Since it last had to wait.
     read_bytes: usize,
     _place: OwnedSemaphorePermit,
@@ -67,6 +69,7 @@ impl<T: AsRawFd + Unpin> Connection<T> {
         address: SocketAddr,
         credential: Option<Arc<Credential>>,
         members: Arc<Members>,
+        silence: Silence,
         place: OwnedSemaphorePermit,
     ) -> Self {
         let access = credential.as_ref().map_or(Access::all(), |credential| &credential.access);
@@ -76,14 +79,17 @@ impl<T: AsRawFd + Unpin> Connection<T> {
             socket,
             caller: Caller { address, longest: LongestLease::default(), groups, credential, who },
             backoff: Backoff::default(),
+            silence,
             read_bytes: 0,
             _place: place,
         }
     }
 
-    fn tuned(&mut self, cx: &mut Context<'_>) -> Pin<&mut T> {
-        self.backoff.tune(cx, self.socket.as_raw_fd(), self.caller.longest.0.load(Relaxed));
-        Pin::new(&mut self.socket)
+    fn tuned(&mut self, cx: &mut Context<'_>) -> io::Result<Pin<&mut T>> {
+        let lease_ms = self.caller.longest.0.load(Relaxed);
+        self.backoff.tune(cx, self.socket.as_raw_fd(), lease_ms);
+        self.silence.check(cx, lease_ms)?;
+        Ok(Pin::new(&mut self.socket))
     }
 }
 
@@ -106,15 +112,18 @@ impl<T: AsyncRead + AsRawFd + Unpin> AsyncRead for Connection<T> {
             cx.waker().wake_by_ref();
             return Poll::Pending;
         }
-        let (before, polled) = (buf.filled().len(), self.tuned(cx).poll_read(cx, buf));
+        let (before, polled) = (buf.filled().len(), self.tuned(cx)?.poll_read(cx, buf));
         self.read_bytes = if polled.is_ready() { self.read_bytes + buf.filled().len() - before } else { 0 };
+        if polled.is_ready() {
+            self.silence.end();
+        }
         polled
     }
 }
 
 impl<T: AsyncWrite + AsRawFd + Unpin> AsyncWrite for Connection<T> {
     fn poll_write(mut self: Pin<&mut Self>, cx: &mut Context<'_>, buf: &[u8]) -> Poll<io::Result<usize>> {
-        self.tuned(cx).poll_write(cx, buf)
+        self.tuned(cx)?.poll_write(cx, buf)
     }
 
     fn poll_write_vectored(
@@ -122,7 +131,7 @@ impl<T: AsyncWrite + AsRawFd + Unpin> AsyncWrite for Connection<T> {
         cx: &mut Context<'_>,
         bufs: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        self.tuned(cx).poll_write_vectored(cx, bufs)
+        self.tuned(cx)?.poll_write_vectored(cx, bufs)
     }
 
     fn is_write_vectored(&self) -> bool {
@@ -130,7 +139,7 @@ impl<T: AsyncWrite + AsRawFd + Unpin> AsyncWrite for Connection<T> {
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
-        self.tuned(cx).poll_flush(cx)
+        self.tuned(cx)?.poll_flush(cx)
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {

@@ -2,6 +2,7 @@
 //!
 //! The API is documented in `proto/leasehold/v1/gateway.proto`.
 
+mod answer;
 mod arriving;
 mod audit;
 mod backlog;
@@ -19,10 +20,13 @@ mod long_lock;
 mod metrics;
 mod multiplex;
 mod observers;
+mod outbox;
 mod pieces;
+mod read_room;
 mod reads;
 mod scans;
 mod service;
+mod silence;
 mod snapshot;
 mod stream_audit;
 mod succession;
@@ -30,6 +34,7 @@ mod traces;
 mod transact;
 mod turns;
 mod watch;
+mod window;
 mod worker;
 
 /// The API's messages and client.

@@ -15,35 +15,16 @@
 //! this one, and a proxy passes that on as a cancellation. So only a message counts as the application's word.
 
 use crate::api::response::Kind;
-use crate::api::{Ping, Request, Response, request::Call};
+use crate::api::{Request, Response, request::Call};
 use crate::backlog::{Backlog, Full, Received};
-use crate::lease::{Lease, Pings};
 use crate::observers::Observers;
+use crate::outbox::Speaker;
 use crate::turns::Turns;
 use std::pin::pin;
 use std::sync::Arc;
-use tokio::sync::mpsc;
 use tokio::time::sleep;
 use tokio_stream::{Stream, StreamExt};
 use tonic::{Code, Status};
-
-/// Where a stream's responses go.
-#[derive(Clone)]
-pub struct Outbox {
-    pub sender: mpsc::Sender<Result<Response, Status>>,
-    /// Its number among those that share the sender, or zero if it is alone.
-    pub stream: u32,
-}
-
-impl Outbox {
-    pub async fn send(&self, response: Response) {
-        _ = self.sender.send(Ok(Response { stream: self.stream, ..response })).await;
-    }
-
-    pub fn is_closed(&self) -> bool {
-        self.sender.is_closed()
-    }
-}
 
 #[derive(Debug, PartialEq)]
 pub enum Gone {
@@ -62,10 +43,8 @@ pub enum Gone {
 pub struct Link<S> {
     /// `None` once the application has sent its last request.
     inbox: Option<S>,
-    outbox: Outbox,
+    speaker: Arc<Speaker>,
     backlog: Backlog,
-    pings: Pings,
-    lease: Arc<Lease>,
     observers: Observers,
     turns: Turns,
     /// It has been sent a token, as with every lock, and has not cancelled since.
@@ -73,16 +52,8 @@ pub struct Link<S> {
 }
 
 impl<S: Stream<Item = Result<Request, Status>> + Unpin> Link<S> {
-    pub fn new(
-        inbox: S,
-        outbox: Outbox,
-        backlog: Backlog,
-        lease: Arc<Lease>,
-        observers: Observers,
-        turns: Turns,
-    ) -> Self {
-        let pings = Pings::new();
-        Link { inbox: Some(inbox), outbox, backlog, pings, lease, observers, turns, relies_on_lease: false }
+    pub fn new(inbox: S, speaker: Arc<Speaker>, backlog: Backlog, observers: Observers, turns: Turns) -> Self {
+        Link { inbox: Some(inbox), speaker, backlog, observers, turns, relies_on_lease: false }
     }
 
     /// The next request that has a call or writes.
@@ -120,7 +91,7 @@ impl<S: Stream<Item = Result<Request, Status>> + Unpin> Link<S> {
     /// Sends an answer after which the stream goes on.
     pub async fn send(&mut self, answer: Response) -> Result<(), Gone> {
         self.observers.answer(&answer);
-        let outbox = self.outbox.sender.clone();
+        let outbox = self.speaker.outbox.sender.clone();
         let room = self.while_alive(outbox.reserve()).await?.map_err(|_| Gone::Closed)?;
         room.send(Ok(self.with_lease(answer)));
         Ok(())
@@ -130,9 +101,9 @@ impl<S: Stream<Item = Result<Request, Status>> + Unpin> Link<S> {
     /// sent before its sender could read the answer.
     pub async fn send_behind_ping(&mut self, answer: Response) -> Result<u64, Gone> {
         self.observers.answer(&answer);
-        let outbox = self.outbox.sender.clone();
+        let outbox = self.speaker.outbox.sender.clone();
         let room = self.while_alive(outbox.reserve_many(2)).await?.map_err(|_| Gone::Closed)?;
-        let (number, ping) = self.ping();
+        let (number, ping) = self.speaker.ping();
         room.zip([ping, self.with_lease(answer)]).for_each(|(room, response)| room.send(Ok(response)));
         Ok(number)
     }
@@ -144,20 +115,20 @@ impl<S: Stream<Item = Result<Request, Status>> + Unpin> Link<S> {
             self.relies_on_lease = false;
             return Err(Gone::Cancelled);
         }
-        self.pings.receive(request.pong).into_iter().for_each(|age| self.lease.echo(age));
+        let echoed = self.speaker.receive(request.pong);
         if request.call.is_none() && request.writes.is_empty() {
             return Ok(());
         }
-        self.backlog.push(Received { request, echoed: self.pings.echoed }).map_err(|Full| Gone::Flooded)
+        self.backlog.push(Received { request, echoed }).map_err(|Full| Gone::Flooded)
     }
 
     /// Tells the application that its lease is lost. Returns whether the locks may go now. If not, the stream cannot say
     /// any more, and they must stay until the application would count as silent.
     pub async fn withdraw_lease(mut self) -> bool {
-        self.lease.withdraw();
-        let (outbox, mut told_in) = (self.outbox.sender.clone(), None);
-        while self.relies_on_lease && told_in.is_none_or(|ping| self.pings.echoed < ping) {
-            let until_silent = self.lease.until_silent();
+        self.speaker.lease.withdraw();
+        let (outbox, mut told_in, mut echoed) = (self.speaker.outbox.sender.clone(), None, 0);
+        while self.relies_on_lease && told_in.is_none_or(|ping| echoed < ping) {
+            let until_silent = self.speaker.lease.until_silent();
             let Some(inbox) = self.inbox.as_mut().filter(|_| !until_silent.is_zero()) else {
                 return until_silent.is_zero();
             };
@@ -165,14 +136,14 @@ impl<S: Stream<Item = Result<Request, Status>> + Unpin> Link<S> {
                 biased;
                 () = sleep(until_silent) => break,
                 Ok(room) = outbox.reserve(), if told_in.is_none() => {
-                    let (number, ping) = self.ping();
+                    let (number, ping) = self.speaker.ping();
                     room.send(Ok(ping));
                     told_in = Some(number);
                 }
                 // What it sent just before it broke the stream is still to be read.
                 received = inbox.next() => match received {
                     Some(Ok(Request { cancel: true, .. } | Request { call: Some(Call::Rollback(_) | Call::GiveBack(_)), .. })) => break,
-                    Some(Ok(request)) => _ = self.pings.receive(request.pong),
+                    Some(Ok(request)) => echoed = self.speaker.receive(request.pong),
                     Some(Err(_)) => {}
                     None => self.inbox = None,
                 },
@@ -183,36 +154,32 @@ impl<S: Stream<Item = Result<Request, Status>> + Unpin> Link<S> {
 
     fn with_lease(&mut self, response: Response) -> Response {
         self.relies_on_lease |= !response.token.is_empty();
-        Response { lease: Some(self.lease.report(&self.pings)), stream: self.outbox.stream, ..response }
-    }
-
-    fn ping(&mut self) -> (u64, Response) {
-        self.lease.note_ping(false);
-        let (number, lease) = (self.pings.next_number(), self.lease.report(&self.pings));
-        let ping = Kind::Ping(Ping { number, lease_in_doubt: lease.good_ms == 0 });
-        (number, Response { lease: Some(lease), stream: self.outbox.stream, ..ping.into() })
+        self.speaker.with_lease(response)
     }
 
     fn check(&self) -> Result<(), Gone> {
-        if self.lease.until_silent().is_zero() { Err(Gone::Silent) } else { Ok(()) }
+        if self.speaker.lease.until_silent().is_zero() { Err(Gone::Silent) } else { Ok(()) }
     }
 
     /// Waits for one thing to happen. Cancelling it loses nothing.
     async fn step(&mut self) -> Result<(), Gone> {
-        let (until_ping, until_silent) = (self.lease.until_ping(), self.lease.until_silent());
+        let (until_ping, until_silent) = (self.speaker.lease.until_ping(), self.speaker.lease.until_silent());
         let ping_due = until_ping.is_zero();
-        let (inbox, outbox) = (self.inbox.as_mut(), self.outbox.sender.clone());
+        let (inbox, outbox) = (self.inbox.as_mut(), self.speaker.outbox.sender.clone());
         tokio::select! {
             biased;
-            room = outbox.reserve(), if ping_due => room.map_err(|_| Gone::Closed)?.send(Ok(self.ping().1)),
+            room = outbox.reserve(), if ping_due => room.map_err(|_| Gone::Closed)?.send(Ok(self.speaker.ping().1)),
             Some(received) = async { Some(inbox?.next().await) } => match received {
-                None => self.inbox = None,
+                None => {
+                    self.inbox = None;
+                    self.speaker.stop_listening();
+                }
                 Some(Err(status)) if status.code() == Code::ResourceExhausted => return Err(Gone::Flooded),
                 Some(Err(status)) if status.code() == Code::InvalidArgument => {
                     return Err(Gone::Malformed(status.message().into()));
                 }
                 Some(Err(status)) => {
-                    if self.outbox.stream == 0 {
+                    if self.speaker.outbox.stream == 0 {
                         _ = outbox.try_send(Err(status));
                     }
                     return Err(Gone::Closed);
@@ -226,6 +193,12 @@ impl<S: Stream<Item = Result<Request, Status>> + Unpin> Link<S> {
     }
 }
 
+impl<S> Drop for Link<S> {
+    fn drop(&mut self) {
+        self.speaker.stop_listening();
+    }
+}
+
 impl From<Kind> for Response {
     fn from(kind: Kind) -> Response {
         Response { kind: Some(kind), ..Response::default() }
@@ -236,8 +209,11 @@ impl From<Kind> for Response {
 mod tests {
     use super::*;
     use crate::api::Options;
+    use crate::lease::Lease;
+    use crate::outbox::Outbox;
     use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
     use std::time::Duration;
+    use tokio::sync::mpsc;
     use tokio::time::Instant;
     use tokio_stream::wrappers::ReceiverStream;
 
@@ -246,8 +222,9 @@ mod tests {
     fn link(lease_ms: u32, turns: Turns) -> (Link<ReceiverStream<Result<Request, Status>>>, Ends) {
         let ((requests, inbox), (sender, responses)) = (mpsc::channel(1), mpsc::channel(1));
         let backlog = Backlog::new(tokio::sync::Semaphore::new(0).into());
-        let (outbox, lease) = (Outbox { sender, stream: 0 }, Lease::new(&Options { lease_ms, ..Options::default() }));
-        (Link::new(inbox.into(), outbox, backlog, lease.into(), Observers::default(), turns), (requests, responses))
+        let speaker =
+            Speaker::new(Outbox::new(sender), Lease::new(&Options { lease_ms, ..Options::default() }).into(), false);
+        (Link::new(inbox.into(), speaker.into(), backlog, Observers::default(), turns), (requests, responses))
     }
 
     /// Its application has been told of a lock.

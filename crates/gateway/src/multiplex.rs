@@ -10,7 +10,7 @@ use crate::api::{self, Fragment, Fragments, Request, Response, Responses};
 use crate::backlog::{FREE_BYTES, no_room, resize};
 use crate::connection::Caller;
 use crate::encoded::Encoded;
-use crate::link::Outbox;
+use crate::outbox::Outbox;
 use crate::service::Service;
 use crate::succession::{Entry, Leg};
 use crate::transact::transact;
@@ -34,15 +34,13 @@ const BATCH_BYTES: usize = 64 << 10;
 /// gRPC shows only whole messages. While a larger one is on a slow link, its streams would seem never to have been taken.
 const ANNOUNCED_BYTES: usize = 16 << 10;
 
-type Answers = mpsc::Sender<Result<Response, Status>>;
-
 /// Returning breaks the streams that are still open.
 pub async fn multiplex(
     service: Service,
     caller: Caller,
     mut leg: Leg<Batches>,
     entry: Entry<Batches>,
-    answers: &Answers,
+    outbox: &Outbox,
 ) -> Result<(), Status> {
     let shared = Arc::new((service, caller));
     let (mut lanes, mut highest, mut sweep_at) = (BTreeMap::<u32, Lane>::new(), 0, 0);
@@ -65,8 +63,7 @@ pub async fn multiplex(
         for Fragment { stream, data, more, cancel } in fragments {
             if stream > highest {
                 highest = stream;
-                lanes
-                    .extend(open(&shared, Outbox { sender: answers.clone(), stream }).await.map(|lane| (stream, lane)));
+                lanes.extend(open(&shared, Outbox { stream, ..outbox.clone() }).await.map(|lane| (stream, lane)));
             }
             if cancel && let Some(lane) = lanes.remove(&stream) {
                 lane.cancel().await;

@@ -1,111 +1,123 @@
-//! Reads by transactions and snapshots, and answers that have rows.
+//! Reads by transactions and snapshots, in parts that fit in the gateway's [memory](crate::read_room).
 
+use crate::answer::Answer;
 use crate::api::response::Kind;
-use crate::api::{self, Response, Row, Rows};
-use crate::link::Outbox;
+use crate::api::{self, Response, Rows};
+use crate::outbox::Speaker;
+use crate::read_room::{Fetch, ReadRoom};
+use leasehold::limits::MAX_VALUE_BYTES;
 use leasehold::{Key, Page, Range, Result, Snapshot, Transaction, Value};
 
-/// One row can take a message past this. A ping waits behind a few of them.
-const MESSAGE_BYTES: usize = 64 << 10;
 const PAGE_ROWS: u64 = 1_024;
 /// A get is passed on in parts, since each key may bring a megabyte.
 pub const GET_KEYS: usize = 128;
+/// The size of a page, and that of a get's part if its rows are like the last part's.
+const PART_BYTES: usize = 4 << 20;
 
-/// Each call gives the last message of its answer. Those before it go to `outbox`.
-pub enum Reader<'a> {
+pub enum Source<'a> {
     Transaction(&'a mut Transaction),
     Snapshot(&'a Snapshot),
 }
 
-impl Reader<'_> {
-    pub async fn get(mut self, call: api::Get, outbox: &Outbox) -> Result<Response> {
-        let mut rows = Answer::new(outbox);
-        for (part, keys) in call.keys.chunks(GET_KEYS).take_while(|_| !outbox.is_closed()).enumerate() {
-            self.begin_part(part == 0);
-            let values = match &mut self {
-                Reader::Transaction(txn) => txn.batch_get(keys).await,
-                Reader::Snapshot(snapshot) => snapshot.batch_get(keys).await,
-            };
-            rows.extend(keys.iter().cloned().zip(self.end_part(part == 0, values)?)).await;
+/// For one call, whose last message it gives. Those before it go to the `speaker`.
+pub struct Reader<'a> {
+    source: Source<'a>,
+    /// The one that its source's client has.
+    room: &'a ReadRoom,
+    has_read: bool,
+    /// The size that its next row, or its next page, is expected to have.
+    pub expected_bytes: usize,
+}
+
+impl<'a> Reader<'a> {
+    pub fn new(source: Source<'a>, room: &'a ReadRoom) -> Reader<'a> {
+        Reader { source, room, has_read: false, expected_bytes: 0 }
+    }
+
+    pub async fn get(mut self, call: api::Get, speaker: &Speaker) -> Result<Response> {
+        let (mut rows, mut keys) = (Answer::new(speaker), &call.keys[..]);
+        while !keys.is_empty() && !speaker.is_closed() {
+            let (values, _memory) = self.values(keys).await?;
+            let read = keys.split_off(..values.len()).expect("each value has its key");
+            rows.extend(read.iter().cloned().zip(values)).await;
         }
         Ok(rows.finish())
     }
 
-    pub async fn scan(mut self, call: api::Scan, outbox: &Outbox) -> Result<Response> {
-        let (api::Scan { start, end, limit, one_page, reverse }, mut rows) = (call, Answer::new(outbox));
+    pub async fn scan(mut self, call: api::Scan, speaker: &Speaker) -> Result<Response> {
+        let (api::Scan { start, end, limit, one_page, reverse }, mut rows) = (call, Answer::new(speaker));
         let (mut rest, mut left) = (Some(Range { start, end }), limit.unwrap_or(u64::MAX));
-        let mut is_first = true;
-        while let Some(range) = rest.filter(|_| left > 0 && !outbox.is_closed()) {
-            self.begin_part(is_first);
-            let page = self.page(range, reverse, left).await;
-            let page = self.end_part(std::mem::take(&mut is_first), page)?;
+        while let Some(range) = rest.filter(|_| left > 0 && !speaker.is_closed()) {
+            let (page, _memory) = self.page(range, reverse, left).await?;
             (rest, left) = (page.rest, left - page.rows.len() as u64);
             rows.extend(page.rows.into_iter().map(|(key, value)| (key, Some(value)))).await;
             if one_page {
                 let rest = rest.filter(|_| left > 0).and_then(|rest| if reverse { rest.end } else { Some(rest.start) });
-                return Ok(Kind::Rows(Rows { rows: rows.rows, rest, ..Rows::default() }).into());
+                return Ok(Kind::Rows(Rows { rest, ..rows.last() }).into());
             }
         }
         Ok(rows.finish())
     }
 
-    /// At most so many rows, and fewer if that is over a page.
-    pub async fn page(&mut self, range: Range, reverse: bool, rows: u64) -> Result<Page> {
-        let most = rows.min(PAGE_ROWS) as usize;
-        match self {
-            Reader::Transaction(txn) if reverse => txn.scan_page_reverse(range, most).await,
-            Reader::Transaction(txn) => txn.scan_page(range, most).await,
-            Reader::Snapshot(snapshot) if reverse => snapshot.scan_page_reverse(range, most).await,
-            Reader::Snapshot(snapshot) => snapshot.scan_page(range, most).await,
+    /// Of the first keys, and at least one.
+    pub async fn values(&mut self, keys: &[Key]) -> Result<(Vec<Option<Value>>, Fetch<'a>)> {
+        loop {
+            let keys = &keys[..keys.len().min(GET_KEYS).min(PART_BYTES / self.expected_bytes.max(1))];
+            let fetch = self.begin_part(keys.len() * self.expected_bytes).await?;
+            let values = match &mut self.source {
+                Source::Transaction(txn) => txn.batch_get(keys).await,
+                Source::Snapshot(snapshot) => snapshot.batch_get(keys).await,
+            };
+            if let Ok(bytes) = fetch.end() {
+                self.expected_bytes = with_slack(bytes / keys.len()).min(MAX_VALUE_BYTES);
+                return Ok((self.end_part(values)?, fetch));
+            }
+            self.expected_bytes = MAX_VALUE_BYTES;
         }
     }
 
-    fn begin_part(&mut self, is_first: bool) {
-        if let (Reader::Transaction(txn), false) = (self, is_first) {
+    /// At most so many rows, and fewer if that is over a page.
+    pub async fn page(&mut self, range: Range, reverse: bool, rows: u64) -> Result<(Page, Fetch<'a>)> {
+        loop {
+            let (range, most) = (range.clone(), rows.min(PAGE_ROWS) as usize);
+            let fetch = self.begin_part(self.expected_bytes).await?;
+            let page = match &mut self.source {
+                Source::Transaction(txn) if reverse => txn.scan_page_reverse(range, most).await,
+                Source::Transaction(txn) => txn.scan_page(range, most).await,
+                Source::Snapshot(snapshot) if reverse => snapshot.scan_page_reverse(range, most).await,
+                Source::Snapshot(snapshot) => snapshot.scan_page(range, most).await,
+            };
+            match fetch.end() {
+                Ok(bytes) => {
+                    self.expected_bytes = with_slack(bytes);
+                    return Ok((self.end_part(page)?, fetch));
+                }
+                // The shards send more than a page between them.
+                Err(bytes) => self.expected_bytes = 2 * bytes.max(PART_BYTES),
+            }
+        }
+    }
+
+    async fn begin_part(&mut self, bytes: usize) -> Result<Fetch<'a>> {
+        let fetch = self.room.reserve(bytes).await.inspect_err(|_| self.cancel())?;
+        if let (Source::Transaction(txn), true) = (&mut self.source, self.has_read) {
             txn.continue_read();
         }
+        Ok(fetch)
     }
 
-    /// The application gets no row of a call that fails.
-    fn end_part<T>(&mut self, is_first: bool, result: Result<T>) -> Result<T> {
-        if let (Reader::Transaction(txn), false, Err(_)) = (self, is_first, &result) {
+    fn end_part<T>(&mut self, result: Result<T>) -> Result<T> {
+        result.inspect(|_| self.has_read = true).inspect_err(|_| self.cancel())
+    }
+
+    /// Its parts so far count as unread. The application gets no row of a call that fails.
+    pub fn cancel(&mut self) {
+        if let (Source::Transaction(txn), true) = (&mut self.source, std::mem::take(&mut self.has_read)) {
             txn.cancel_read();
         }
-        result
     }
 }
 
-/// Splits rows into messages that any gRPC library accepts by default.
-pub struct Answer<'a> {
-    outbox: &'a Outbox,
-    rows: Vec<Row>,
-    bytes: usize,
-    pub group: Option<u32>,
-}
-
-impl Answer<'_> {
-    pub fn new(outbox: &Outbox) -> Answer<'_> {
-        Answer { outbox, rows: Vec::new(), bytes: 0, group: None }
-    }
-
-    pub async fn extend(&mut self, rows: impl IntoIterator<Item = (Key, Option<Value>)>) {
-        for (key, value) in rows {
-            if self.bytes >= MESSAGE_BYTES {
-                self.bytes = 0;
-                let rows = std::mem::take(&mut self.rows);
-                self.outbox.send(Kind::Rows(Rows { rows, more: true, ..Rows::default() }).into()).await;
-            }
-            let row = Row { key, value };
-            self.bytes += prost::encoding::message::encoded_len(1, &row);
-            self.rows.push(row);
-        }
-    }
-
-    pub fn finish(self) -> Response {
-        Kind::Rows(self.last()).into()
-    }
-
-    pub fn last(self) -> Rows {
-        Rows { rows: self.rows, group: self.group, ..Rows::default() }
-    }
+fn with_slack(bytes: usize) -> usize {
+    bytes + bytes / 4
 }

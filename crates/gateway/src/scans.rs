@@ -5,11 +5,13 @@
 //! Each page shows all the writes so far. So a row that is still to come is read before it is first written, taken from or
 //! unlocked. Writes wait for the next call meanwhile, since nothing need be read for a scan that is closed by then.
 
+use crate::answer::Answer;
 use crate::api::response::Kind;
 use crate::api::{self, Response, Rows, ScanMark, Write, request::Call};
 use crate::backlog::{FREE_BYTES, ITEM_BYTES, no_room, resize};
-use crate::link::Outbox;
-use crate::reads::{Answer, GET_KEYS, Reader};
+use crate::outbox::Speaker;
+use crate::read_room::{Fetch, ReadRoom};
+use crate::reads::{GET_KEYS, Reader, Source};
 use leasehold::limits::{MAX_KEY_BYTES, MAX_WRITE_BYTES};
 use leasehold::{Error, Key, Page, Range, Result, Transaction, Value};
 use prost::Message;
@@ -30,6 +32,8 @@ struct Scan {
     earlier: Result<BTreeMap<Key, Option<Value>>>,
     /// What it counts as in the gateway's memory.
     bytes: usize,
+    /// That its next page is expected to take.
+    page_bytes: usize,
 }
 
 impl Scan {
@@ -52,12 +56,18 @@ pub struct Scans {
     waiting: Vec<Write>,
     waiting_bytes: usize,
     room: OwnedSemaphorePermit,
+    read_room: Arc<ReadRoom>,
 }
 
 impl Scans {
     /// `room` has one permit for each byte that the gateway may buffer.
-    pub fn new(room: Arc<Semaphore>) -> Scans {
-        Scans { open: BTreeMap::new(), bytes: 0, waiting: Vec::new(), waiting_bytes: 0, room: no_room(room) }
+    pub fn new(room: Arc<Semaphore>, read_room: Arc<ReadRoom>) -> Scans {
+        Scans { open: BTreeMap::new(), bytes: 0, waiting: Vec::new(), waiting_bytes: 0, room: no_room(room), read_room }
+    }
+
+    /// For the stream's other reads.
+    pub fn reader<'a>(&'a self, source: Source<'a>) -> Reader<'a> {
+        Reader::new(source, &self.read_room)
     }
 
     /// Whether a request with these writes must go through [`Scans::write`].
@@ -117,19 +127,25 @@ impl Scans {
         // Or the bounds would keep their whole request.
         let rest = Range { start: Key::copy_from_slice(&start), end: end.as_deref().map(Key::copy_from_slice) };
         let (left, bytes) = (limit.unwrap_or(u64::MAX), size(&rest.start, &rest.end));
-        self.open.insert(id, Scan { rest, reverse, left, earlier: Ok(BTreeMap::new()), bytes });
+        self.open.insert(id, Scan { rest, reverse, left, earlier: Ok(BTreeMap::new()), bytes, page_bytes: 0 });
         self.bytes += bytes;
         self.fits().then_some(()).ok_or(Error::from(leasehold::Overload::ClientMemory))
     }
 
-    /// The last message of the answer. Those before it go to `outbox`.
-    pub async fn next_page(&mut self, id: u32, mut reader: Reader<'_>, outbox: &Outbox) -> Result<Response> {
+    /// The last message of the answer. Those before it go to the `speaker`.
+    pub async fn next_page(&mut self, id: u32, source: Source<'_>, speaker: &Speaker) -> Result<Response> {
         let scan = self.open.get_mut(&id).ok_or_else(|| Error::Invalid(format!("no scan {id} is open")))?;
         let earlier = scan.earlier.as_mut().map_err(|error| error.clone())?;
-        let Page { mut rows, rest } = match scan.left {
-            0 => Page { rows: Vec::new(), rest: None },
-            left => page_within(&mut reader, &scan.rest, scan.reverse, left, earlier).await?,
+        let mut reader = Reader::new(source, &self.read_room);
+        reader.expected_bytes = scan.page_bytes;
+        let (Page { mut rows, rest }, memory) = match scan.left {
+            0 => (Page { rows: Vec::new(), rest: None }, None),
+            left => {
+                let (page, memory) = page_within(&mut reader, &scan.rest, scan.reverse, left, earlier).await?;
+                (page, Some(memory))
+            }
         };
+        scan.page_bytes = reader.expected_bytes;
         if !earlier.is_empty() {
             rows.retain(|(key, _)| !earlier.contains_key(key));
             let has_passed = |key: &Key| rest.as_ref().is_none_or(|rest| !has(rest, key));
@@ -145,8 +161,9 @@ impl Scans {
         }
         scan.left -= rows.len() as u64;
         let has_next_page = rest.filter(|_| scan.left > 0).map(|rest| scan.rest = rest).is_some();
-        let mut answer = Answer::new(outbox);
+        let mut answer = Answer::new(speaker);
         answer.extend(rows.into_iter().map(|(key, value)| (key, Some(value)))).await;
+        drop(memory);
         if !has_next_page {
             self.close(id);
         }
@@ -184,11 +201,21 @@ impl Scans {
 
     /// A scan for which that fails, or has no room, can go no further. The transaction can.
     async fn read(&mut self, txn: &mut Transaction, keys: BTreeSet<Key>) {
-        let values = txn.batch_get(&keys).await;
-        // The application has not seen them, so a resumer's writes to them are still blind.
-        txn.cancel_read();
+        let (keys, room) = (Vec::from_iter(keys), self.read_room.clone());
+        let (mut reader, mut rest) = (Reader::new(Source::Transaction(txn), &room), &keys[..]);
+        while !rest.is_empty() {
+            let read = reader.values(rest).await;
+            // The application has not seen them, so a resumer's writes to them are still blind.
+            reader.cancel();
+            let values = read.as_ref().map(|(values, _memory)| &values[..]);
+            let keys = rest.split_off(..values.map_or(rest.len(), <[_]>::len)).expect("each value has its key");
+            self.keep(keys, values).await;
+        }
+    }
+
+    async fn keep(&mut self, keys: &[Key], values: std::result::Result<&[Option<Value>], &Error>) {
         for scan in self.open.values_mut().filter(|scan| keys.iter().any(|key| scan.needs(key))) {
-            let rows = values.as_ref().map_err(Error::clone).and_then(|values| {
+            let rows = values.map_err(Error::clone).and_then(|values| {
                 let rows = keys.iter().zip(values).filter(|(key, _)| scan.needs(key));
                 // Copies, since they must not keep a whole request or reply.
                 let copy = |bytes: &Key| Key::copy_from_slice(bytes);
@@ -215,13 +242,13 @@ impl Scans {
 
 /// A page that has at most `left` rows together with the `earlier` ones that it passes. All that it covers counts as read, so it
 /// must not go past the scan's last row. It may be short for that.
-async fn page_within(
-    reader: &mut Reader<'_>,
+async fn page_within<'a>(
+    reader: &mut Reader<'a>,
     range: &Range,
     reverse: bool,
     left: u64,
     earlier: &BTreeMap<Key, Option<Value>>,
-) -> Result<Page> {
+) -> Result<(Page, Fetch<'a>)> {
     let mut present = earlier.iter().filter(|(_, value)| value.is_some()).map(|(key, _)| key);
     let passed = present.clone().take((left / 2).try_into().unwrap_or(usize::MAX)).count();
     let stop = if reverse { present.nth_back(passed) } else { present.nth(passed) };
@@ -229,10 +256,10 @@ async fn page_within(
         |key: &Key| if reverse { (range.after(key), range.before(key)) } else { (range.before(key), range.after(key)) };
     let (part, beyond) = stop.map(split).unzip();
     let rows = (left - passed as u64).saturating_add(earlier.len().saturating_sub(FEW_WRITES) as u64);
-    let Page { rows, rest } = reader.page(part.unwrap_or_else(|| range.clone()), reverse, rows).await?;
+    let (Page { rows, rest }, memory) = reader.page(part.unwrap_or_else(|| range.clone()), reverse, rows).await?;
     let whole =
         |Range { start, end }| if reverse { Range { end, ..range.clone() } } else { Range { start, ..range.clone() } };
-    Ok(Page { rows, rest: rest.map(whole).or(beyond) })
+    Ok((Page { rows, rest: rest.map(whole).or(beyond) }, memory))
 }
 
 fn key_of(write: &Write) -> &Key {

@@ -6,9 +6,10 @@ use crate::audit::{Answered, Asked, Audit};
 use crate::connection::Caller;
 use crate::encoded::Encoded;
 use crate::finish::finish;
-use crate::link::Outbox;
 use crate::metrics::Metrics;
 use crate::multiplex::{Batches, multiplex};
+use crate::outbox::Outbox;
+use crate::read_room::ReadMemory;
 use crate::server::gateway_server::{Gateway, GatewayServer};
 use crate::succession::{Body, Leg, NAME_HEADER, Successors};
 use crate::transact::{read_to_end, transact};
@@ -29,7 +30,9 @@ use tonic::{Status, Streaming};
 
 const MAX_OPEN: i64 = 200_000;
 /// Each has a few messages on their way, which no memory is set aside for.
-const MAX_WATCHES: i64 = 256;
+pub const MAX_WATCHES: i64 = 256;
+/// For the application to close its side first. Only then does nginx use the stream's connection again.
+const LINGER: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub struct Service {
@@ -37,6 +40,7 @@ pub struct Service {
     pub metrics: Arc<Metrics>,
     /// One permit for each byte of writes that the gateway may buffer.
     pub write_room: Arc<Semaphore>,
+    pub read_memory: ReadMemory,
     pub watch_memory: WatchMemory,
     /// The highest that any worker has answered. The process's later commits land above it by themselves.
     pub last_commit: Arc<AtomicU64>,
@@ -198,9 +202,14 @@ impl Gateway for Methods {
                 }
                 Ok(request)
             });
-            transact(&service, &caller, requests, Outbox { sender, stream: 0 }).await;
+            transact(&service, &caller, requests, Outbox::new(sender.clone())).await;
             service.metrics.open.dec();
-            read_to_end(inbox).await;
+            let linger = async move {
+                tokio::time::sleep(LINGER).await;
+                drop(sender);
+                std::future::pending().await
+            };
+            tokio::select! { () = read_to_end(inbox) => {}, () = linger => {} }
         });
         Ok(tonic::Response::new(ReceiverStream::new(responses)))
     }
@@ -220,8 +229,9 @@ impl Gateway for Methods {
             leg.begin(Batches::new(responses));
             metrics.multiplexes.fetch_add(1, Relaxed);
             tokio::spawn(async move {
-                if let Err(status) = multiplex(service, caller, leg, entry, &answers).await {
-                    _ = answers.try_send(Err(status));
+                let outbox = Outbox::new(answers);
+                if let Err(status) = multiplex(service, caller, leg, entry, &outbox).await {
+                    _ = outbox.sender.try_send(Err(status));
                 }
                 metrics.multiplexes.fetch_sub(1, Relaxed);
             });

@@ -2,10 +2,11 @@
 
 use crate::api::response::Kind;
 use crate::api::{self, Empty, Request, Response, request::Call};
-use crate::link::{Gone, Link, Outbox};
-use crate::reads::Reader;
+use crate::link::{Gone, Link};
+use crate::metrics::Metrics;
+use crate::outbox::Speaker;
+use crate::reads::Source;
 use crate::scans::{Scans, mark_of};
-use crate::service::Service;
 use leasehold::{At, Client, ClusterTimestamp, Error, Snapshot, Timestamp};
 use std::time::{Duration, UNIX_EPOCH};
 use tokio_stream::Stream;
@@ -13,10 +14,12 @@ use tonic::Status;
 
 /// Gives the error that ends the stream, unless the application goes first.
 pub async fn serve(
-    Service { db, metrics, write_room, .. }: &Service,
+    db: &Client,
+    metrics: &Metrics,
     call: api::Snapshot,
     mut link: Link<impl Stream<Item = Result<Request, Status>> + Unpin>,
-    outbox: &Outbox,
+    speaker: &Speaker,
+    scans: &mut Scans,
 ) -> Result<Error, Gone> {
     let snapshot = match link.during(take(db, call)).await? {
         Ok(snapshot) => snapshot,
@@ -24,7 +27,6 @@ pub async fn serve(
     };
     let at = db.with_cluster(snapshot.timestamp());
     link.send(Response { cluster: at.cluster(), ..Kind::StartTs(at.timestamp().0).into() }).await?;
-    let mut scans = Scans::new(write_room.clone());
     loop {
         let Request { call, mut writes, .. } = link.next().await?.request;
         if let Err(error) = writes.iter_mut().try_for_each(|write| scans.mark(mark_of(write)?.ok_or_else(only_reads)?))
@@ -32,7 +34,7 @@ pub async fn serve(
             return Ok(error);
         }
         let Some(call) = call else { continue };
-        let answer = link.during(execute(&snapshot, call, outbox, &mut scans)).await?;
+        let answer = link.during(execute(&snapshot, call, speaker, scans)).await?;
         link.send(answer.unwrap_or_else(|error| Kind::Error(metrics.failure(error.into())).into())).await?;
     }
 }
@@ -48,11 +50,11 @@ async fn take(db: &Client, call: api::Snapshot) -> leasehold::Result<Snapshot> {
     db.snapshot_at(at).await
 }
 
-async fn execute(snapshot: &Snapshot, call: Call, outbox: &Outbox, scans: &mut Scans) -> leasehold::Result<Response> {
+async fn execute(snapshot: &Snapshot, call: Call, speaker: &Speaker, scans: &mut Scans) -> leasehold::Result<Response> {
     match call {
-        Call::Get(call) => Reader::Snapshot(snapshot).get(call, outbox).await,
-        Call::Scan(call) => Reader::Snapshot(snapshot).scan(call, outbox).await,
-        Call::NextPage(id) => scans.next_page(id, Reader::Snapshot(snapshot), outbox).await,
+        Call::Get(call) => scans.reader(Source::Snapshot(snapshot)).get(call, speaker).await,
+        Call::Scan(call) => scans.reader(Source::Snapshot(snapshot)).scan(call, speaker).await,
+        Call::NextPage(id) => scans.next_page(id, Source::Snapshot(snapshot), speaker).await,
         Call::Keep(api::Keep { name, keep_ms }) => {
             snapshot.keep(&name, keep_ms.map(Duration::from_millis)).await?;
             Ok(Kind::Done(Empty {}).into())

@@ -17,10 +17,11 @@ use crate::calls;
 use crate::connection::Caller;
 use crate::kept::Kept;
 use crate::lease::Lease;
-use crate::link::{Gone, Link, Outbox};
+use crate::link::{Gone, Link};
 use crate::long_lock::LongLock;
 use crate::metrics::Metrics;
 use crate::observers::Observers;
+use crate::outbox::{Outbox, Speaker};
 use crate::scans::Scans;
 use crate::service::Service;
 use crate::snapshot;
@@ -94,7 +95,9 @@ async fn run(
     outbox: &Outbox,
     observers: &Observers,
 ) -> Option<Response> {
-    let Service { db, metrics, write_room, turns, .. } = service;
+    let Service { db, metrics, write_room, read_memory, turns, .. } = service;
+    let read_room = read_memory.for_transaction();
+    let db = &db.reading_within(read_room.clone());
     let ended = |error: api::Error| Some(Kind::Ended(metrics.failure(error)).into());
     let unknown = |message: &str| {
         let error = api::Error { kind: "unknown".into(), message: message.into(), ..api::Error::default() };
@@ -130,7 +133,8 @@ async fn run(
         Err(error) => return ended(error.into()),
     };
     let backlog = Backlog::new(write_room.clone());
-    let mut link = Link::new(inbox, outbox.clone(), backlog, lease.clone(), observers.clone(), turns.clone());
+    let speaker = Arc::new(Speaker::new(outbox.clone(), lease.clone(), asked.takes_split_values));
+    let mut link = Link::new(inbox, speaker.clone(), backlog, observers.clone(), turns.clone());
     let opened = async {
         link.receive(first)?;
         link.during(open(db, caller, &asked, handle, &lease)).await
@@ -150,7 +154,7 @@ async fn run(
         return gone(why);
     }
     let mut kept = Kept::new(write_room.clone());
-    let mut scans = Scans::new(write_room.clone());
+    let mut scans = Scans::new(write_room.clone(), read_room.clone());
     let mut long_lock = LongLock::new(write_room.clone());
     // The latest error, and the ping in front of it.
     let mut failed: Option<(api::Error, u64)> = None;
@@ -193,7 +197,7 @@ async fn run(
             }
             Call::Snapshot(call) if is_first => {
                 // Boxed, or every transaction's task would have room for it.
-                let end = Box::pin(snapshot::serve(service, call, link, outbox)).await;
+                let end = Box::pin(snapshot::serve(db, metrics, call, link, &speaker, &mut scans)).await;
                 return end.map_or_else(gone, |error| ended(error.into()));
             }
             Call::Rerun(call) if is_first => {
@@ -228,7 +232,7 @@ async fn run(
                 let may_be_found = !resumes && matches!(&call, Call::Detach(detach) if !detach.publish.is_empty());
                 let executed = async {
                     follow(service, after).await;
-                    let mut response = calls::execute(db, &mut txn, call, outbox, &mut kept, &mut scans).await?;
+                    let mut response = calls::execute(db, &mut txn, call, &speaker, &mut kept, &mut scans).await?;
                     if may_be_found {
                         response.published_by = db.last_commit().0;
                         service.last_commit.fetch_max(response.published_by, SeqCst);

@@ -8,7 +8,9 @@ use crate::locked;
 use crate::metrics::Metrics;
 use crate::multiplex::Batches;
 use crate::pieces;
+use crate::read_room::ReadMemory;
 use crate::service::{Methods, Service};
+use crate::silence::{BETWEEN_PROBES, Silence};
 use crate::succession::Successors;
 use crate::turns::Turns;
 use anyhow::Result;
@@ -45,6 +47,7 @@ const STREAMS_PER_CONNECTION: u32 = 20_000;
 pub struct Worker {
     pub methods: Methods,
     members: Arc<Members>,
+    metrics: Arc<Metrics>,
     runtime: Handle,
     door: Door,
     turns: Turns,
@@ -97,6 +100,7 @@ pub struct Shared {
     pub tls: Option<Tls>,
     pub metrics: Arc<Metrics>,
     pub write_room: Arc<Semaphore>,
+    pub read_memory: ReadMemory,
     pub watch_memory: WatchMemory,
     pub last_commit: Arc<AtomicU64>,
     pub tracer: Option<Arc<SdkTracer>>,
@@ -131,7 +135,14 @@ impl Worker {
             None => Door::Plain(site.serve()),
             Some(tls) => Door::Tls(TlsDoor::open(tls.clone(), site)),
         };
-        Ok(Worker { methods, members: shared.members.clone(), runtime, door, turns: Turns::default() })
+        Ok(Worker {
+            methods,
+            members: shared.members.clone(),
+            metrics: shared.metrics.clone(),
+            runtime,
+            door,
+            turns: Turns::default(),
+        })
     }
 
     /// Waits for as long as the nodes are down.
@@ -152,6 +163,7 @@ impl Worker {
             db,
             metrics: shared.metrics.clone(),
             write_room: shared.write_room.clone(),
+            read_memory: shared.read_memory.clone(),
             watch_memory: shared.watch_memory.clone(),
             last_commit: shared.last_commit.clone(),
             tracer: shared.tracer.clone(),
@@ -164,13 +176,17 @@ impl Worker {
 
     pub fn admit(&self, socket: std::net::TcpStream, place: OwnedSemaphorePermit) {
         let (door, members, turns) = (self.door.clone(), self.members.clone(), self.turns.clone());
+        let watches = self.metrics.watches.clone();
         self.runtime.spawn(async move {
+            let silence = Silence::new(watches);
             socket.set_nodelay(true)?;
             #[cfg(target_os = "linux")]
             socket2::SockRef::from(&socket).set_tcp_notsent_lowat(UNSENT_BYTES)?;
             let (address, socket) = (socket.peer_addr()?, TcpStream::from_std(socket)?);
             match door {
-                Door::Plain(server) => _ = server.send(Connection::new(socket, address, None, members, place)).await,
+                Door::Plain(server) => {
+                    _ = server.send(Connection::new(socket, address, None, members, silence, place)).await
+                }
                 Door::Tls(door) => {
                     // In this order, an old certificate never passes for a later one.
                     let (tls, own) = (&door.tls, door.tls.own());
@@ -182,7 +198,7 @@ impl Worker {
                         .and_then(|stream| Ok((tls.credential(stream.get_ref().1).ok_or(Refusal::Role)?, stream)));
                     let (credential, stream) =
                         admitted.inspect_err(|error| audit::turned_away(&shown, address, error))?;
-                    let connection = Connection::new(stream, address, Some(credential), members, place);
+                    let connection = Connection::new(stream, address, Some(credential), members, silence, place);
                     _ = door.server_for(&own).send(connection).await;
                 }
             }
@@ -216,8 +232,8 @@ impl Site {
             // Every transaction's stream is always read, so these only bound what is on its way. An echo waits behind that.
             .initial_stream_window_size(256 << 10)
             .initial_connection_window_size(8 << 20)
+            .http2_keepalive_interval(Some(BETWEEN_PROBES))
             // Only to free the sockets of applications that have gone. It outlasts the longest lease.
-            .http2_keepalive_interval(Some(Duration::from_secs(60)))
             .http2_keepalive_timeout(Some(Duration::from_millis(leasehold::limits::MAX_LEASE_MS.into())))
             .add_routes(routes);
         let connections = ReceiverStream::new(connections).map(Ok::<_, Infallible>);

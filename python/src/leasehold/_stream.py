@@ -60,6 +60,7 @@ class Stream:
         self._outbox: collections.deque[bytes] = collections.deque()
         self._sent_bytes = 0
         self._parts: list[pb.Response] = []
+        self._value_parts: list[bytes] = []
         self._answered: asyncio.Future[None] | None = None
         self._timer: asyncio.TimerHandle | None = None
         self._end: pb.Response | errors.Error | None = None
@@ -138,10 +139,19 @@ class Stream:
             return self._multiplex.echo(self, response.ping.number)
         if kind == "resumed":
             self._lease = response.resumed.lease_ms / 1000
+        if response.rows.more_of_value or self._value_parts:
+            self._join_value(response.rows)
         if kind is not None:
             self._parts.append(response)
             if not response.rows.more:
                 self._wake()
+
+    def _join_value(self, message: pb.Rows) -> None:
+        """Leaves only whole rows in the message."""
+        unfinished = [message.rows.pop().value] if message.more_of_value else []
+        if message.rows and self._value_parts:
+            message.rows[0].value, self._value_parts = b"".join([*self._value_parts, message.rows[0].value]), []
+        self._value_parts += unfinished
 
     def note_lease(self, lease: pb.Lease, counts_from: float) -> None:
         self._reached_at = max(self._reached_at, counts_from)

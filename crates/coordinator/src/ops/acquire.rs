@@ -345,8 +345,8 @@ impl Acquire {
         let bytes = granted + if let Stage::Fetching(read) = &self.stage { read.bytes } else { 0 };
         txn.set_locked_bytes(world, self.held_bytes + bytes);
         let too_large = within("a set of locked rows", txn.locked_bytes, MAX_LOCKED_BYTES).err();
-        let in_all = world.config.memory.locked_values.get();
-        let crowded = (bytes > 0 && in_all > MAX_CLIENT_LOCKED_BYTES).then_some(Overload::ClientMemory.into());
+        let fits = bytes == 0 || world.config.memory.fits_locked_values(txn.locked_bytes);
+        let crowded = (!fits).then_some(Overload::ClientMemory.into());
         self.reading.failure = self.reading.failure.take().or(too_large).or(crowded);
     }
 

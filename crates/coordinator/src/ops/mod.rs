@@ -317,6 +317,9 @@ impl Running {
 
     pub fn advance(&mut self, txn: &mut Transaction, world: &mut World) -> Advance<Answer> {
         let value = |txn: &Transaction, key: &Key| txn.known(key).flatten();
+        if let Running::Read(Read { bytes, .. }) | Running::Scan(Merge { bytes, .. }) = self {
+            txn.options.check_room(*bytes)?;
+        }
         let progress = match self {
             Running::Ask(ask) => ask.advance(txn, world)?,
             Running::Available(count) => count.advance(txn, world)?.map(Answer::Available),

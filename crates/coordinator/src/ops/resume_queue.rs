@@ -1,4 +1,4 @@
-//! A large resume's wait for [memory](ResumeMemory).
+//! A large resume's wait for [memory](crate::memory::ResumeMemory).
 //!
 //! Invariant: the wait neither keeps a hold from other resumers while it has time, nor lets it run out.
 //!

@@ -47,6 +47,8 @@ pub(crate) struct Merge {
     pub ttls: Option<BTreeMap<Key, Ttl>>,
     /// It stopped at `limit`, or for lack of room.
     full: bool,
+    /// The size of the rows that shards have sent.
+    pub bytes: usize,
 }
 
 impl Merge {
@@ -87,6 +89,7 @@ impl Merge {
             under_deltas,
             ttls: None,
             full: false,
+            bytes: 0,
         }
     }
 
@@ -137,6 +140,7 @@ impl Merge {
                 if let Some(all) = &mut self.ttls {
                     all.extend(ttls);
                 }
+                self.bytes += rows.iter().map(|(key, value)| key.len() + value.len()).sum::<usize>();
                 cursor.rows.append(&mut rows);
                 cursor.rest = cursor.rest.take().zip(resume).map(|(asked, edge)| self.order.rest(asked, edge));
                 cursor.asking = None;

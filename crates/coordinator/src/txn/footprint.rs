@@ -25,7 +25,7 @@ use super::read_set::ReadSet;
 use crate::Error;
 use crate::world::World;
 use leasehold_proto::format::Since;
-use leasehold_proto::limits::{MAX_CLIENT_READ_SET_BYTES, MAX_READ_SET_BYTES};
+use leasehold_proto::limits::MAX_READ_SET_BYTES;
 use leasehold_proto::{Bytes, Expect, Key, Ranges, Timestamp};
 use outline::{Covered, Outline};
 use rustc_hash::FxHashMap;
@@ -293,7 +293,7 @@ impl Transaction {
             memory.add(self.footprint.bytes);
             memory.remove(before);
             let assured = self.turn().map_or(0, |_| self.footprint.inherited_bytes + SPARE_BYTES);
-            if memory.get() > MAX_CLIENT_READ_SET_BYTES && self.footprint.bytes > before.max(assured) {
+            if !world.config.memory.fits_read_keys(self.footprint.bytes) && self.footprint.bytes > before.max(assured) {
                 self.footprint.is_full = true;
             }
         }

@@ -7,7 +7,7 @@
 
 use super::Transaction;
 use crate::world::World;
-use leasehold_proto::limits::{MAX_CLIENT_READ_SET_BYTES, MAX_READ_SET_BYTES};
+use leasehold_proto::limits::MAX_READ_SET_BYTES;
 use leasehold_proto::{Key, Value};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -123,7 +123,7 @@ impl Transaction {
     /// Pins the transaction if there is none.
     fn make_room_in_read_set(&mut self, world: &mut World, bytes: usize) -> bool {
         let over = self.reads.bytes + bytes > MAX_READ_SET_BYTES;
-        if self.pinned || over || world.config.memory.read_sets.get() + bytes > MAX_CLIENT_READ_SET_BYTES {
+        if self.pinned || over || !world.config.memory.fits_read_values(self.reads.bytes, bytes) {
             self.pin(world);
             return false;
         }

@@ -178,7 +178,7 @@ class FinishRequest(_message.Message):
     def __init__(self, token: _Optional[str] = ..., commit: _Optional[_Union[Empty, _Mapping]] = ..., rollback: _Optional[_Union[Empty, _Mapping]] = ..., give_back: _Optional[_Union[Empty, _Mapping]] = ..., detach: _Optional[_Union[Empty, _Mapping]] = ..., resumed: _Optional[_Union[Resumed, _Mapping]] = ...) -> None: ...
 
 class Options(_message.Message):
-    __slots__ = ("name", "lease_ms", "pinned", "commit_despite_errors", "ping_ms", "max_hold_ms", "lock_wait_ms", "run_id", "attempt", "member", "resume_turn", "serializable", "traceparent")
+    __slots__ = ("name", "lease_ms", "pinned", "commit_despite_errors", "ping_ms", "max_hold_ms", "lock_wait_ms", "run_id", "attempt", "member", "resume_turn", "serializable", "traceparent", "takes_split_values")
     NAME_FIELD_NUMBER: _ClassVar[int]
     LEASE_MS_FIELD_NUMBER: _ClassVar[int]
     PINNED_FIELD_NUMBER: _ClassVar[int]
@@ -192,6 +192,7 @@ class Options(_message.Message):
     RESUME_TURN_FIELD_NUMBER: _ClassVar[int]
     SERIALIZABLE_FIELD_NUMBER: _ClassVar[int]
     TRACEPARENT_FIELD_NUMBER: _ClassVar[int]
+    TAKES_SPLIT_VALUES_FIELD_NUMBER: _ClassVar[int]
     name: str
     lease_ms: int
     pinned: bool
@@ -205,7 +206,8 @@ class Options(_message.Message):
     resume_turn: int
     serializable: bool
     traceparent: str
-    def __init__(self, name: _Optional[str] = ..., lease_ms: _Optional[int] = ..., pinned: bool = ..., commit_despite_errors: bool = ..., ping_ms: _Optional[int] = ..., max_hold_ms: _Optional[int] = ..., lock_wait_ms: _Optional[int] = ..., run_id: _Optional[int] = ..., attempt: _Optional[int] = ..., member: _Optional[_Union[Member, _Mapping]] = ..., resume_turn: _Optional[int] = ..., serializable: bool = ..., traceparent: _Optional[str] = ...) -> None: ...
+    takes_split_values: bool
+    def __init__(self, name: _Optional[str] = ..., lease_ms: _Optional[int] = ..., pinned: bool = ..., commit_despite_errors: bool = ..., ping_ms: _Optional[int] = ..., max_hold_ms: _Optional[int] = ..., lock_wait_ms: _Optional[int] = ..., run_id: _Optional[int] = ..., attempt: _Optional[int] = ..., member: _Optional[_Union[Member, _Mapping]] = ..., resume_turn: _Optional[int] = ..., serializable: bool = ..., traceparent: _Optional[str] = ..., takes_split_values: bool = ...) -> None: ...
 
 class Member(_message.Message):
     __slots__ = ("group", "number")
@@ -415,18 +417,20 @@ class Ping(_message.Message):
     def __init__(self, number: _Optional[int] = ..., lease_in_doubt: bool = ...) -> None: ...
 
 class Rows(_message.Message):
-    __slots__ = ("rows", "more", "rest", "group", "has_next_page")
+    __slots__ = ("rows", "more", "rest", "group", "has_next_page", "more_of_value")
     ROWS_FIELD_NUMBER: _ClassVar[int]
     MORE_FIELD_NUMBER: _ClassVar[int]
     REST_FIELD_NUMBER: _ClassVar[int]
     GROUP_FIELD_NUMBER: _ClassVar[int]
     HAS_NEXT_PAGE_FIELD_NUMBER: _ClassVar[int]
+    MORE_OF_VALUE_FIELD_NUMBER: _ClassVar[int]
     rows: _containers.RepeatedCompositeFieldContainer[Row]
     more: bool
     rest: bytes
     group: int
     has_next_page: bool
-    def __init__(self, rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., more: bool = ..., rest: _Optional[bytes] = ..., group: _Optional[int] = ..., has_next_page: bool = ...) -> None: ...
+    more_of_value: bool
+    def __init__(self, rows: _Optional[_Iterable[_Union[Row, _Mapping]]] = ..., more: bool = ..., rest: _Optional[bytes] = ..., group: _Optional[int] = ..., has_next_page: bool = ..., more_of_value: bool = ...) -> None: ...
 
 class Row(_message.Message):
     __slots__ = ("key", "value")

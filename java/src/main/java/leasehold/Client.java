@@ -406,6 +406,7 @@ public final class Client implements AutoCloseable {
         // Nothing is sent ahead of an answer.
         return options.over(defaults).set.toBuilder()
                 .setCommitDespiteErrors(true)
+                .setTakesSplitValues(true)
                 .setPingMs((int) (calls.timeoutMs / 4))
                 .setRunId(RUN_IDS.nextLong());
     }

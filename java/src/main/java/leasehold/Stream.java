@@ -58,6 +58,7 @@ final class Stream extends ClientCall.Listener<Response> {
     private final Departures sent = new Departures();
 
     private final List<leasehold.v1.Row> rows = new ArrayList<>();
+    private boolean isInValue;
     private long serial;
     /** A call has left that may be answered with a token. */
     private boolean mayHold;
@@ -209,15 +210,27 @@ final class Stream extends ClientCall.Listener<Response> {
                         .build()));
             case ENDED, COMMITTED, HANDLE -> end(new Answer(message, null));
             default -> {
-                if (message.getRows().getMore()) rows.addAll(message.getRows().getRowsList());
+                if (message.getRows().getMore()) keep(message.getRows());
                 else answer(new Answer(whole(message), null));
             }
         }
     }
 
+    private void keep(leasehold.v1.Rows message) {
+        for (var row : message.getRowsList()) {
+            if (isInValue) {
+                var begun = rows.remove(rows.size() - 1).getValue();
+                row = row.toBuilder().setValue(begun.concat(row.getValue())).build();
+            }
+            rows.add(row);
+            isInValue = false;
+        }
+        isInValue = message.getMoreOfValue();
+    }
+
     private Response whole(Response end) {
         if (rows.isEmpty() || !end.hasRows()) return end;
-        rows.addAll(end.getRows().getRowsList());
+        keep(end.getRows());
         return end.toBuilder()
                 .setRows(end.getRows().toBuilder().clearRows().addAllRows(rows))
                 .build();

@@ -1,0 +1,69 @@
+"""Reads that are large for their link, their process or their gateway."""
+
+from pathlib import Path
+
+from cases.proxies import hold
+from harness.balancers import start_balancer
+from harness.proxy import Proxy
+from harness.remote import tries
+from harness.servers import Gateway
+from harness.world import LONG_MS, World, case, later
+
+
+def load(w: World, count: int, size: int) -> list[tuple[str, str]]:
+    rows = [(f"{w.key}row/{number:04}", (f"{number}abcdef" * (size // 7 + 1))[:size]) for number in range(count)]
+    w.db.run(lambda txn: txn.put_all(rows))
+    return rows
+
+
+@case(heavy=True, slow=True, kind=["haproxy-http", "nginx"], size=[20_000, 1_000_000])
+def they_keep_their_lease_behind_a_proxy_on_a_narrow_link(w: World, kind: str, size: int) -> None:
+    """A large row takes a lease by itself. No new connection can renew that."""
+    rows = load(w, 2_000_000 // size, size)
+    (way := Proxy(start_balancer(w, kind))).bytes_per_second["replies"] = 125_000
+    app = w.client(way, lease_ms=8000, timeout_ms=LONG_MS)
+    reader, neighbour = (holding.result() for holding in [later(hold, app, w.key + name) for name in "ab"])
+    way.refuses = True
+    assert reader.batch_get([key for key, _ in rows]) == [value for _, value in rows]
+    assert reader.commit()
+    assert neighbour.commit()
+
+
+@case()
+def values_of_any_size_arrive_whole(w: World) -> None:
+    sizes = [65_535, 0, 65_536, 65_537, 1, 131_072, 131_073, 9_000]
+    rows = [(f"{w.key}{number}", (f"{number}abcdef" * size)[:size]) for number, size in enumerate(sizes)]
+    w.db.run(lambda txn: txn.put_all(rows))
+    keys, values = [key for key, _ in rows], [value for _, value in rows]
+    with w.db.transaction() as txn:
+        assert txn.batch_get([keys[5], keys[5], w.key, *keys]) == [values[5], values[5], None, *values]
+        assert txn.scan(prefix=w.key) == txn.scan_iter(prefix=w.key).read() == rows
+        assert txn.lock(keys) == values
+
+
+def peak_mib(gateway: Gateway) -> int:
+    return int(Path(f"/proc/{gateway.process.pid}/status").read_text().split("VmHWM:")[1].split()[0]) >> 10
+
+
+@case(heavy=True, call=["scan", "get", "lock"])
+def they_stay_within_a_gateways_memory_and_hold_up_no_checkout(w: World, call: str) -> None:
+    def read(number: int) -> object:
+        txn = app.transaction()
+        if call == "scan":
+            return txn.scan_iter(prefix=w.key + "row/").read(1) == rows[:1]
+        if call == "get":
+            return txn.batch_get([rows[0][0]] * 200) == [rows[0][1]] * 200
+        return txn.lock([f"{w.key}{number}"]) == [rows[0][1] * 50]
+
+    rows = load(w, 200, 20_000)
+    for number in range(readers := 100 if call == "lock" else 30):
+        if call == "lock":
+            w.db.put(f"{w.key}{number}", rows[0][1] * 50)
+    app = w.client(gateway := w.gateway("--memory-mib", "8"), lease_ms=LONG_MS, timeout_ms=LONG_MS)
+    holder, before = hold(app, w.key + "seat"), peak_mib(gateway)
+    reads = [later(tries, lambda number=number: read(number), "overloaded") for number in range(readers)]
+    results = {one.result() for one in reads}
+    assert True in results and False not in results
+    assert (grown := peak_mib(gateway) - before) < 100, f"it has taken {grown} MiB"
+    assert holder.lock([rows[0][0]]) == [rows[0][1]]
+    assert holder.commit()
