@@ -7,7 +7,7 @@ To keep a list from shrinking, a reload demanded a superset, which [an authority
 |---|---|
 | Refuse an unknown status | Refuses every certificate whose distribution point differs, and all of an authority that has no list yet |
 | Keep rustls's check, and look the serial up as well | Two rules, and rustls still refuses whole lists for forms that it does not know |
-| **Give rustls no list, and look every certificate of a verified chain up** | Chosen. It is what the four gateway clients do already |
+| **Give rustls no list, and look every certificate of a verified chain up** | Chosen. [The four gateway clients](bugs/clients-trust-a-revoked-gateway.md) do the same |
 
 The process keeps the union of all lists that it has taken up. That replaced the choice of the fullest list, and the refusal of a shorter one, which is now a warning.
 

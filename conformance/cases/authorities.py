@@ -9,7 +9,7 @@ from pathlib import Path
 from cases.tls import Secured, is_refused
 from harness.remote import fails, tries
 from harness.servers import eventually
-from harness.world import World, case
+from harness.world import LONG_MS, World, case
 
 _SECTION = (Path(__file__).parents[2] / "docs/tls.md").read_text().partition("## Your own authority")[2]
 CREATE, ISSUE, REVOKE = re.findall(r"```sh\n(.*?)```", _SECTION, re.DOTALL)
@@ -60,6 +60,29 @@ def the_manuals_certificates_work_and_can_be_revoked(w: World, kind: str) -> Non
 def a_certificate_may_bring_its_intermediate_authority(w: World) -> None:
     ours = run(w.folder / "ours", CREATE + UNDER_A_ROOT + ISSUE + TRUST_THE_ROOT)
     has_roles_and_limits(w, Secured(w, ours).gateway, ours)
+
+
+@case(listed=["intermediate", "gateway", "seat-map"])
+def a_roots_list_counts_for_a_gateways_whole_chain(w: World, listed: str) -> None:
+    ours = run(w.folder / "ours", CREATE + UNDER_A_ROOT + ISSUE + TRUST_THE_ROOT)
+    gateway, folder = Secured(w, ours).gateway, ours / "checkout"
+    app = w.client(gateway, tls=str(folder), lease_ms=LONG_MS)
+    txn = app.transaction()
+    txn.lock(["seat"])
+    as_root = REVOKE.replace(
+        "certificate=ca.pem private_key=ca-key.pem", "certificate=root.pem private_key=root-key.pem"
+    )
+    run(ours, as_root.replace("seat-map/cert.pem", "ca.pem" if listed == "intermediate" else f"{listed}/cert.pem"))
+    shutil.copy(ours / "revoked.pem", folder)
+    if listed == "seat-map":
+        w.wait(3)
+        assert txn.commit()
+        assert app.get("seat") is None
+    else:
+        eventually(txn.lease_lost)
+        with fails("unavailable"):
+            app.get("seat")
+        is_refused(w, gateway, "revoked", folder)
 
 
 @case()

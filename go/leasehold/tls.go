@@ -11,9 +11,11 @@ import (
 	"errors"
 	"io/fs"
 	"log/slog"
+	"math/big"
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -30,7 +32,7 @@ type tlsFolder struct {
 	files   [3]string
 	list    string
 	revoked map[identity]bool
-	open    map[*securedConn]identity
+	open    map[*securedConn][]*x509.Certificate
 	failure string
 }
 
@@ -46,6 +48,20 @@ func (c *certificates) stillTrust(earlier *certificates) bool {
 
 type identity struct{ issuer, serial string }
 
+// identityOf leaves out the issuer of a serial number of eight bytes. That was drawn at random, so any list may have it.
+func identityOf(issuer []byte, serial *big.Int) identity {
+	if serial.BitLen() >= 56 {
+		issuer = nil
+	}
+	return identity{string(issuer), serial.String()}
+}
+
+func (f *tlsFolder) isRevoked(chain []*x509.Certificate) bool {
+	return slices.ContainsFunc(chain, func(one *x509.Certificate) bool {
+		return f.revoked[identityOf(one.RawIssuer, one.SerialNumber)]
+	})
+}
+
 type securedConn struct {
 	net.Conn
 	folder *tlsFolder
@@ -57,7 +73,7 @@ func readTLSFolder(path string) (*tlsFolder, error) {
 	if err != nil {
 		return nil, invalid("cannot find the TLS folder: %v", err)
 	}
-	folder := &tlsFolder{path: path, revoked: map[identity]bool{}, open: map[*securedConn]identity{}}
+	folder := &tlsFolder{path: path, revoked: map[identity]bool{}, open: map[*securedConn][]*x509.Certificate{}}
 	if err := folder.readCertificates(); err != nil {
 		return nil, err
 	}
@@ -81,8 +97,8 @@ func (f *tlsFolder) refresh() {
 		}
 	}
 	f.failure = failure
-	for conn, peer := range f.open {
-		if f.revoked[peer] {
+	for conn, chain := range f.open {
+		if f.isRevoked(chain) {
 			_ = conn.Conn.Close()
 		}
 	}
@@ -140,7 +156,7 @@ func (f *tlsFolder) readRevoked() error {
 			return f.unusable(name, err)
 		}
 		for _, entry := range list.RevokedCertificateEntries {
-			f.revoked[identity{string(list.RawIssuer), entry.SerialNumber.String()}] = true
+			f.revoked[identityOf(list.RawIssuer, entry.SerialNumber)] = true
 		}
 	}
 	f.list = string(text)
@@ -163,12 +179,10 @@ func (f *tlsFolder) secure(ctx context.Context, plain net.Conn, host string) (ne
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		f.mu.Lock()
 		defer f.mu.Unlock()
-		leaf := state.PeerCertificates[0]
-		peer := identity{string(leaf.RawIssuer), leaf.SerialNumber.String()}
-		if f.revoked[peer] {
+		if f.isRevoked(state.PeerCertificates) {
 			return &tls.CertificateVerificationError{Err: errors.New("it has been revoked")}
 		}
-		f.open[raw] = peer
+		f.open[raw] = state.PeerCertificates
 		return nil
 	}
 	conn := tls.Client(raw, config)

@@ -9,10 +9,13 @@
 import { X509Certificate } from "node:crypto";
 import { lstatSync, readFileSync } from "node:fs";
 import { join, resolve } from "node:path";
-import { checkServerIdentity, createSecureContext, type SecureContext } from "node:tls";
+import { checkServerIdentity, createSecureContext, type PeerCertificate, type SecureContext } from "node:tls";
 import { AsnConvert } from "@peculiar/asn1-schema";
 import { Certificate, CertificateList, type Name } from "@peculiar/asn1-x509";
 import { Invalid } from "./errors.js";
+
+/** A serial number of so many bytes was drawn at random, so it counts in any issuer's list. */
+const RANDOM_SERIAL_BYTES = 8;
 
 /** Replaced whenever the files are. */
 export interface Certificates {
@@ -20,6 +23,11 @@ export interface Certificates {
   cert: string;
   key: string;
   context: SecureContext;
+}
+
+interface Chain {
+  raw: Buffer;
+  issuerCertificate?: Chain;
 }
 
 export class TlsFolder {
@@ -41,18 +49,34 @@ export class TlsFolder {
     return this.#revoked.size;
   }
 
-  isRevoked(certificate: Buffer): boolean {
-    const { issuer, serialNumber } = AsnConvert.parse(certificate, Certificate).tbsCertificate;
-    return this.#revoked.has(identity(issuer, serialNumber));
+  /**
+   * It, or an intermediate authority above it. Node links a chain by names alone, so a gateway could show another
+   * authority in place of the one that has passed. Only a chain whose signatures lead to `ca` counts.
+   */
+  isRevoked(peer: PeerCertificate, { ca }: Certificates): boolean {
+    if (this.#revoked.size === 0) return false;
+    const blocks = ca.match(/-----BEGIN CERTIFICATE-----[^-]+-----END CERTIFICATE-----/g) ?? [];
+    const authorities = blocks.map((block) => new X509Certificate(block));
+    for (let link: Chain = peer, seen = new Set<Chain>(); !seen.has(link);) {
+      const { issuer, serialNumber } = AsnConvert.parse(link.raw, Certificate).tbsCertificate;
+      if (this.#revoked.has(identity(issuer, serialNumber))) return true;
+      const [certificate, next] = [new X509Certificate(link.raw), link.issuerCertificate];
+      if (authorities.some(({ publicKey }) => certificate.verify(publicKey))) return false;
+      if (!next || !certificate.verify(new X509Certificate(next.raw).publicKey)) break;
+      seen.add(link);
+      link = next;
+    }
+    return true;
   }
 
   /** Node's `crl` option would refuse every gateway of an authority that has no list yet, as in a change of authority. */
   optionsFor(host: string): { secureContext: SecureContext; checkServerIdentity: typeof checkServerIdentity } {
+    const { certificates } = this;
     return {
-      secureContext: this.certificates.context,
+      secureContext: certificates.context,
       checkServerIdentity: (_, peer) => {
         this.refresh();
-        return this.isRevoked(peer.raw) ? new Error("it has been revoked") : checkServerIdentity(host, peer);
+        return this.isRevoked(peer, certificates) ? new Error("it has been revoked") : checkServerIdentity(host, peer);
       },
     };
   }
@@ -119,5 +143,6 @@ function revokedBy(pem: string): string[] {
 }
 
 function identity(issuer: Name, serial: ArrayBuffer): string {
-  return [AsnConvert.serialize(issuer), serial].map((der) => Buffer.from(der).toString("hex")).join();
+  const parts = serial.byteLength < RANDOM_SERIAL_BYTES ? [AsnConvert.serialize(issuer), serial] : [serial];
+  return parts.map((der) => Buffer.from(der).toString("hex")).join();
 }

@@ -124,7 +124,12 @@ class Endpoint:
                 self.tls.refresh()
                 # `ssl` refuses to tell once the connection has failed. The read then raises why.
                 with contextlib.suppress(ValueError):
-                    certificate = session.getpeercert(binary_form=True)
+                    if certificate := session.getpeercert(binary_form=True):
+                        # It is public only from Python 3.13 on.
+                        chain = session._sslobj.get_verified_chain()
+                        self.tls.note_chain(
+                            certificate, (ssl.PEM_cert_to_DER_cert(it.public_bytes()) for it in chain[1:-1])
+                        )
                 if certificate and not self.tls.accepts(frozenset([certificate])):
                     return "its certificate has been revoked"
             writer.write(_HTTP2_PREFACE)

@@ -9,14 +9,14 @@ import contextlib
 import logging
 import os
 import ssl
-from collections.abc import Hashable, Iterator
+from collections.abc import Hashable, Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
 import grpc
 
 from leasehold import errors
-from leasehold._revoked import identity, listed_in
+from leasehold._revoked import has_no_intermediate, identity, listed_in
 
 Trusted = frozenset[bytes] | None
 """The gateways' certificates that a gRPC channel takes, or else all that the authority has signed."""
@@ -42,6 +42,8 @@ class Tls:
         """Those that have passed the check. gRPC would take any, and fail only later, without a reason."""
         self._list: bytes | None = None
         self._revoked: set[Hashable] = set()
+        self._chains: dict[bytes, set[Hashable]] = {}
+        """For a gateway's certificate: itself, and the intermediate authorities that it was last shown with."""
         self._failure = self._read_certificates(is_first=True) or self._read_list()
         if self._failure:
             raise errors.Invalid(self._failure)
@@ -58,10 +60,18 @@ class Tls:
         return authorities in self.files.authorities
 
     def accepts(self, trusted: Trusted) -> bool:
-        """Whether none of these is revoked."""
+        """Whether none of these is revoked, nor an intermediate authority above it."""
         if not self._revoked:
             return True
-        return trusted is not None and self._revoked.isdisjoint(map(identity, trusted))
+        return trusted is not None and all(map(self._accepts, trusted))
+
+    def note_chain(self, certificate: bytes, intermediates: Iterable[bytes] = ()) -> None:
+        self._chains[certificate] = set(map(identity, (certificate, *intermediates)))
+
+    def _accepts(self, certificate: bytes) -> bool:
+        if certificate not in self._chains and has_no_intermediate(certificate, self.files.authorities):
+            self.note_chain(certificate)
+        return certificate in self._chains and self._revoked.isdisjoint(self._chains[certificate])
 
     def credentials(self, trusted: Trusted) -> grpc.ChannelCredentials:
         roots, key, chain = (file.removeprefix(b"\xef\xbb\xbf") for file in self.files)

@@ -27,6 +27,7 @@ import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
@@ -53,7 +54,14 @@ import leasehold.LeaseholdException.Invalid;
 final class TlsFolder {
     private static final Pattern BLOCK = Pattern.compile("-----BEGIN ([^-]+)-----([^-]+)-----END");
 
-    private record Identity(X500Principal issuer, BigInteger serial) {}
+    private record Identity(X500Principal issuer, BigInteger serial) {
+        private static final X500Principal ANY = new X500Principal("");
+
+        /** A serial number of eight bytes was drawn at random, so any issuer's list may have it. */
+        Identity {
+            if (serial.toByteArray().length >= 8) issuer = ANY;
+        }
+    }
 
     /** Replaced whenever the files are. */
     record Certificates(List<String> files, KeyManager own, X509ExtendedTrustManager authorities) {
@@ -81,15 +89,17 @@ final class TlsFolder {
 
     boolean hasRevokedPeer(SSLSession session) {
         try {
-            return isRevoked((X509Certificate) session.getPeerCertificates()[0]);
+            return isRevoked(session.getPeerCertificates());
         } catch (SSLPeerUnverifiedException e) {
             // Its handshake is still under way.
             return false;
         }
     }
 
-    private boolean isRevoked(X509Certificate leaf) {
-        return revoked.contains(new Identity(leaf.getIssuerX500Principal(), leaf.getSerialNumber()));
+    private boolean isRevoked(Certificate[] chain) {
+        return Arrays.stream(chain)
+                .map(X509Certificate.class::cast)
+                .anyMatch(one -> revoked.contains(new Identity(one.getIssuerX500Principal(), one.getSerialNumber())));
     }
 
     /** Takes up the files that are usable. */
@@ -237,18 +247,18 @@ final class TlsFolder {
         public void checkServerTrusted(X509Certificate[] chain, String type, SSLEngine engine)
                 throws CertificateException {
             authorities.checkServerTrusted(chain, type, engine);
-            accept(chain[0]);
+            accept(chain);
         }
 
         @Override
         public void checkServerTrusted(X509Certificate[] chain, String type, Socket socket)
                 throws CertificateException {
             authorities.checkServerTrusted(chain, type, socket);
-            accept(chain[0]);
+            accept(chain);
         }
 
-        private void accept(X509Certificate leaf) throws CertificateException {
-            if (isRevoked(leaf)) throw new CertificateException("it has been revoked");
+        private void accept(X509Certificate[] chain) throws CertificateException {
+            if (isRevoked(chain)) throw new CertificateException("it has been revoked");
         }
 
         @Override
