@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import gc
+import inspect
 import queue
 import signal
 import subprocess
@@ -10,12 +11,14 @@ import sys
 import threading
 import time
 from pathlib import Path
+from unittest import mock
 
 import pytest
 from harness.proxy import Proxy
 from harness.servers import Cluster, eventually
 
 import leasehold
+import leasehold.aio
 
 
 def host(name: str, cluster: Cluster, key: str) -> list[str]:
@@ -227,6 +230,7 @@ def test_a_process_that_exits_gives_its_locks_back_after_its_last_atexit_handler
 import asyncio, atexit, sys
 atexit.register(lambda: last.commit())
 import leasehold
+import leasehold.aio
 
 async def hold():
     global left
@@ -272,3 +276,16 @@ def test_a_rollback_that_the_work_has_only_passed_to_a_task_is_its_own(
 
     asyncio.run(main())
     assert (len(rollbacks), db.get(key)) == (2 if then == "fails" else 1, None)
+
+
+@pytest.mark.parametrize("name", ["rollback", "give_back"])
+def test_mocks_and_decorators_take_every_ending_for_a_coroutine_function(cluster: Cluster, name: str) -> None:
+    async def main() -> None:
+        async with leasehold.aio.Client(cluster.gateway) as db:
+            txn = db.transaction()
+            assert inspect.iscoroutinefunction(getattr(txn, name))
+            await getattr(txn, name)()
+            for stand_in in mock.MagicMock(type(txn)), mock.create_autospec(type(txn), instance=True):
+                await getattr(stand_in, name)()
+
+    asyncio.run(main())

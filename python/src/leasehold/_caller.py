@@ -6,8 +6,11 @@ import inspect
 import signal
 import threading
 import weakref
+from collections.abc import Callable, Coroutine
 from types import CodeType, FrameType
-from typing import NamedTuple
+from typing import Any, NamedTuple, TypeVar
+
+_Method = TypeVar("_Method", bound=Callable[[Any], Coroutine[None, None, None]])
 
 
 class Caller(NamedTuple):
@@ -62,3 +65,12 @@ class Maker:
         task = _task()
         is_handed_over = self._is_fresh and task and getattr(task.get_coro(), "cr_code", None) is code
         return self._caller if is_handed_over else caller()
+
+
+def as_if_async(make: _Method) -> _Method:
+    """Has `inspect`, and so mocks and decorators, take a method that makes a coroutine for an `async def`.
+
+    `inspect.markcoroutinefunction` needs Python 3.12. Since 3.11 this flag no longer changes how the code runs.
+    """
+    make.__code__ = make.__code__.replace(co_flags=make.__code__.co_flags | inspect.CO_COROUTINE)
+    return make

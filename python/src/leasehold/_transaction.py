@@ -20,7 +20,7 @@ from types import TracebackType
 from typing import Self, TypeVar
 
 from leasehold import _order, errors
-from leasehold._caller import Caller, Maker, caller
+from leasehold._caller import Caller, Maker, as_if_async, caller
 from leasehold._gateways import Gateways
 from leasehold._link import Link
 from leasehold._scan import PagedScan
@@ -307,6 +307,7 @@ class Transaction:
             self._check_open()
         return self._commit_ts
 
+    @as_if_async
     def rollback(self) -> Coroutine[None, None, None]:
         """Frees the locks, through another gateway if need be. It does not undo a commit.
 
@@ -316,6 +317,7 @@ class Transaction:
         self._has_made_rollback = True
         return self._give_up(self._roll_back, Maker())
 
+    @as_if_async
     def give_back(self) -> Coroutine[None, None, None]:
         """Leaves a hold that it has resumed as it was detached, so that its handle works again.
 
