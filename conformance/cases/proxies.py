@@ -1,12 +1,15 @@
 """Balancers, and proxies with their default limits: docs/proxies.md."""
 
+import re
+import subprocess
 import time
+from pathlib import Path
 
 from cases.tls import HOSTS, Secured, certs
-from harness.balancers import KINDS, start_balancer, two_gateways
+from harness.balancers import KINDS, MANUAL, WITH_TLS, start_balancer, two_gateways
 from harness.proxy import Proxy
 from harness.remote import Client, Transaction, fails
-from harness.servers import BINARY, address_of, eventually, reserved_address
+from harness.servers import BINARY, MeteredGateway, address_of, eventually, reserved_address
 from harness.world import LONG_MS, World, case, later
 
 
@@ -132,3 +135,90 @@ def a_connection_that_works_is_kept_until_a_new_one_does(w: World, reason: str) 
     way.refuses = False
     app.put("seat", "bob")
     assert all(watch.values(1) == ["bob"] for watch in watches)
+
+
+@case(kind=KINDS[:2])
+def haproxy_fails_no_call_until_it_notices_that_a_gateway_has_stopped(w: World, kind: str) -> None:
+    """Only the port closes here, so its checks never notice."""
+    stopped, other = two_gateways(w)
+    stopped.address = (way := Proxy(stopped.address)).address
+    way.close()
+    address = start_balancer(w, kind, [stopped, other])
+    for _ in range(8):
+        assert w.client(address).get(w.key) is None
+
+
+@case(heavy=True, slow=True)
+def a_call_that_crosses_the_end_of_nginxs_connection_is_repeated(w: World) -> None:
+    """nginx ends it after 1,000 requests."""
+    app = w.client(way := Proxy(start_balancer(w, "nginx")), lease_ms=LONG_MS, timeout_ms=LONG_MS)
+    for _ in range(980):
+        app.available(w.key)
+    way.cut("replies")
+    for _ in range(30):
+        later(app.available, w.key)
+    w.wait(0.25)
+    before = way.bytes_read["requests"]
+    reading = later(app.get, w.key + 4000 * ".")
+    eventually(lambda: way.bytes_read["requests"] - before > 4000)
+    way.heal()
+    assert reading.result() is None
+
+
+@case()
+def a_first_call_whose_connection_breaks_is_repeated_at_the_only_address(w: World) -> None:
+    app = w.client(way := w.proxy(), lease_ms=LONG_MS, timeout_ms=LONG_MS)
+    app.put(w.key, "ann")
+    way.cut("requests")
+    before, reading = way.bytes_read["requests"], later(app.get, w.key)
+    eventually(lambda: way.bytes_read["requests"] > before)
+    w.wait(0.25)
+    way.reset()
+    assert reading.result() == "ann"
+
+
+@case(call=["get", "put"])
+def calls_share_their_connections_from_nginx_to_a_gateway(w: World, call: str) -> None:
+    """Each that nginx closes keeps a port for a minute."""
+    gateway, _ = two_gateways(w)
+    gateway.address = (way := Proxy(gateway.address)).address
+    app = w.client(start_balancer(w, "nginx", [gateway, gateway]), timeout_ms=LONG_MS)
+    for _ in range(100):
+        app.get(w.key) if call == "get" else app.put(w.key, "ann")
+    assert way.accepted < 50
+
+
+@case(heavy=True)
+def watches_that_open_together_spread_over_connections(w: World) -> None:
+    """HAProxy lets a connection have 100 streams. Any more would wait for the whole timeout."""
+    app = w.client(way := Proxy(start_balancer(w, "haproxy-http")), timeout_ms=LONG_MS)
+    app.watch(prefix=w.key)
+    way.cut()
+    opening = [later(app.begin_watch(prefix=w.key)) for _ in range(220)]
+    w.wait(0.5)
+    way.heal()
+    eventually(lambda: all(watch.done() for watch in opening), 120)
+    w.db.put(w.key, "ann")
+    assert all(watch.result().values(1) == ["ann"] for watch in opening)
+
+
+@case(kind=["haproxy-tcp", *WITH_TLS])
+def the_manuals_configurations_work_with_tls(w: World, kind: str) -> None:
+    cluster = Secured(w, ours := certs(w.folder / "certs", *HOSTS, "--host", "gateway.example.com"))
+    [script] = re.findall(r"```sh\n(.*?)```", MANUAL.read_text(), re.DOTALL)
+    script = script.replace("leasehold.example.com", "127.0.0.1").replace("leasehold ", f"'{Path(BINARY).resolve()}' ")
+    subprocess.check_call(["sh", "-ec", script], cwd=w.folder)
+    gateways = [MeteredGateway(w.spawn, cluster.node, "--threads", "1", "--tls", f"{ours}/gateway") for _ in range(2)]
+    address = start_balancer(w, kind, gateways)
+    app = w.client(address, tls=f"{ours}/client", lease_ms=LONG_MS)
+    with app.watch(prefix="seat") as watch:
+        txn = hold(app, "seat")
+        # HAProxy has then checked both.
+        time.sleep(3)
+        assert txn.commit()
+        assert watch.values(1) == ["ann"]
+
+    stranger = certs(w.folder / "theirs") / "client"
+    (stranger / "ca.pem").write_bytes((ours / "client/ca.pem").read_bytes())
+    with fails("unavailable"):
+        w.client(address, tls=str(stranger)).get("seat")

@@ -9,7 +9,7 @@ from pathlib import Path
 from harness.servers import MeteredGateway, eventually, reserved_address
 from harness.world import World
 
-_MANUAL = Path(__file__).parents[2] / "docs/proxies.md"
+MANUAL = Path(__file__).parents[2] / "docs/proxies.md"
 _HAPROXY = """defaults
     mode http
     timeout connect 5000
@@ -22,6 +22,8 @@ events {{ worker_connections 768; }}
 http {{ access_log off; {temporary} {site} }}
 """
 KINDS = ["haproxy-tcp", "haproxy-http", "nginx", "nginx-with-its-size-limit"]
+WITH_TLS = ["haproxy-https", "nginx-https"]
+"""The proxy's folder is `certs/proxy` in the case's."""
 
 
 def two_gateways(w: World) -> list[MeteredGateway]:
@@ -31,8 +33,9 @@ def two_gateways(w: World) -> list[MeteredGateway]:
 def start_balancer(w: World, kind: str, gateways: list[MeteredGateway] | None = None) -> str:
     """In front of two gateways, by default new ones. Gives its address."""
     gateways = gateways or two_gateways(w)
-    blocks = re.findall(r"```(?:haproxy|nginx)\n(.*?)```", _MANUAL.read_text(), re.DOTALL)
-    text = dict(zip(KINDS, [*blocks, blocks[-1].replace("client_max_body_size 0;", "")], strict=True))[kind]
+    blocks = re.findall(r"```(?:haproxy|nginx)\n(.*?)```", MANUAL.read_text(), re.DOTALL)
+    blocks.insert(3, blocks[2].replace("client_max_body_size 0;", ""))
+    text = dict(zip(KINDS + WITH_TLS, blocks, strict=True))[kind].replace("/etc/leasehold", f"{w.folder}/certs")
     for number, gateway in enumerate(gateways, 1):
         text = text.replace(f"10.0.0.{number + 1}:7500", gateway.address)
         text = text.replace(f"port 950{number}", f"port {gateway.metrics_address.split(':')[1]}")

@@ -74,8 +74,8 @@ func (c *connection) isDialling() bool {
 func (c *connection) isYoung() bool { return time.Since(c.born) < dialWait }
 
 // awaitDial waits until it works or has failed, or is no longer young.
-func (c *connection) awaitDial(ctx context.Context) {
-	ctx, cancel := context.WithDeadline(ctx, c.born.Add(dialWait))
+func (c *connection) awaitDial(ctx context.Context, young time.Duration) {
+	ctx, cancel := context.WithDeadline(ctx, c.born.Add(young))
 	defer cancel()
 	for state := c.channel.GetState(); c.isDialling() && c.channel.WaitForStateChange(ctx, state); {
 		state = c.channel.GetState()

@@ -17,7 +17,7 @@ import (
 
 const (
 	// Proxies allow 100 streams on a connection, and gRPC makes any more wait.
-	crowd = 64
+	crowd, full = 64, 96
 	// How long a call waits for a new connection if an older one would do.
 	dialWait = time.Second
 	// The first try is short, since the connection may be stuck while a new one would work.
@@ -62,8 +62,12 @@ func (p *pool) acquire(ctx context.Context) (*connection, error) {
 	wanted.calls++
 	if spare != nil {
 		p.mu.Unlock()
-		wanted.awaitDial(ctx)
-		p.mu.Lock()
+		wanted.awaitDial(ctx, dialWait)
+		if p.mu.Lock(); spare.calls >= full {
+			p.mu.Unlock()
+			wanted.awaitDial(ctx, p.timeout/3)
+			p.mu.Lock()
+		}
 		if !wanted.isReady() && !spare.isRetired && spare.isReady() && !spare.isChoked() {
 			spare.calls++
 			p.releaseLocked(wanted)

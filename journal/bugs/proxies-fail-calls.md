@@ -1,22 +1,18 @@
-# The manual's proxies fail calls and watches
+# The manual's proxies failed calls and watches
 
-**Open. Found by** an independent tester (a model), on real processes of 0.5.0.
+**Found by** an independent tester (a model), on real processes of 0.5.0. None of these lost a lock or a commit.
 
-None of these loses a lock or a commit.
+| How it showed | Cause | Fix |
+|---|---|---|
+| Behind HAProxy's `http` mode, stopping one of two gateways failed 24 of the next 150 checkouts | HAProxy takes 6 s to notice, and tried no other gateway | `option redispatch 1` in the manual |
+| Behind nginx, 1 to 3% of a busy TypeScript client's checkouts failed as `Stream refused by server` | nginx sends GOAWAY after 1,000 requests, and a client with one address did not repeat a first call | A first call whose stream breaks unanswered gets two more tries |
+| Behind nginx, Go's 1,500 reads a second fell to 200 after 20 s, with 34,000 sockets in `TIME_WAIT` | nginx dialled for each stream | `keepalive` in the manual. nginx uses a connection again only if the request ended before the response, so clients close their side, and the gateway waits a second for that |
+| Of 200 watches that opened together, up to 100 waited 10 s or failed, and in Python some failed for good | A crowded connection was used until the next was up, past the proxy's 100 streams. Python counted streams late, and closed a connection with all its watches when one timed out | At 96 streams a watch waits for the next connection, for up to a timeout. A connection is not silent while its other watches hear |
+| The HTTP/2 configurations had no TLS | | The manual has one for each proxy |
 
-1. Behind HAProxy's `http` mode, stopping one of two gateways failed 24 of the next 150 checkouts.
-2. Behind nginx, 1 to 3% of a busy TypeScript client's checkouts failed as `Stream refused by server`.
-3. Behind nginx, Go's 1,500 reads a second fell to 200 after 20 s, with 34,000 sockets in `TIME_WAIT`.
-4. Of 200 watches that Python or TypeScript opened together, up to 100 waited 10 s or failed. After a restart of the gateways some of Python's failed again and again.
+grpc-js repeats a refused stream by itself only once, and only while `grpc.enable_retries` is on and all that was written fits in its retry buffer (`retrying-call.ts`). A `Multiplex` soon passes that, and a proxy's 503 is never repeated. So the repeat is the client's own, under a higher `attempt`.
 
-**Cause.** The first three were confirmed.
+**Why the tests missed it.** No case stopped a gateway behind HAProxy or passed 1,000 requests, watches were opened one by one, and on loopback Linux reuses ports.
 
-1. HAProxy takes 6 s to notice, and tries no other gateway without `option redispatch 1`.
-2. nginx ends a connection after 1,000 requests, and a client with one address does not repeat a first call that crosses that.
-3. Go and Java open a stream for each transaction, and nginx dials for each stream.
-4. A client whose connection is crowded begins to dial, and meanwhile goes on using it, past the proxy's limit.
-
-**A possible fix.** Add that option. Repeat an unanswered first call once. Keep nginx's connections alive, or advise a TCP balancer. Have a watch wait for the new connection.
-
-**Tests.** In `known_issues`: `haproxy_fails_no_call_until_it_notices_that_a_gateway_has_stopped`, `a_call_that_crosses_the_end_of_nginxs_connection_is_repeated`,
-`calls_share_their_connections_from_nginx_to_a_gateway` and `watches_that_open_together_spread_over_connections`.
+**Tests.** In the conformance group `proxies`: `haproxy_fails_no_call_until_it_notices_that_a_gateway_has_stopped`, `a_call_that_crosses_the_end_of_nginxs_connection_is_repeated`, `a_first_call_whose_connection_breaks_is_repeated_at_the_only_address`,
+`calls_share_their_connections_from_nginx_to_a_gateway`, `watches_that_open_together_spread_over_connections` and `the_manuals_configurations_work_with_tls`.

@@ -3,6 +3,7 @@
 import type { EventEmitter } from "node:events";
 import { isIP } from "node:net";
 import { Readable } from "node:stream";
+import type { PeerCertificate } from "node:tls";
 import * as grpc from "@grpc/grpc-js";
 import { diagnose } from "./diagnosis.js";
 import { Forbidden, Incompatible, Invalid, type LeaseholdError, Overloaded, Unavailable } from "./errors.js";
@@ -11,7 +12,8 @@ import { Countdown, now } from "./time.js";
 import type { Certificates, TlsFolder } from "./tls.js";
 
 const REVIEW_MS = 1000;
-const CROWD = 64;
+/** Proxies allow 100 streams on a connection, and gRPC makes any more wait. */
+const [CROWD, MOST_STREAMS] = [64, 96];
 
 const OPTIONS: grpc.ChannelOptions = {
   // Or a new channel would share the connection of the one that it replaces.
@@ -50,6 +52,8 @@ export class Connection {
   /** A call has timed out on it. */
   isSilent = false;
   hasAwaitedRenewal = false;
+  /** When it was first full. A timeout later it takes streams past its limit, since no other can be had. */
+  filledAt: number | undefined;
   readonly #calls = new Set<grpc.Call>();
   /** The calls that may last long. */
   #streams = 0;
@@ -60,9 +64,9 @@ export class Connection {
   #onIdle: (() => void) | undefined;
   #review: NodeJS.Timeout | undefined;
   /** The certificates that the channel has taken. It does not say which of those connections are still open. */
-  #peers = new Map<string, Buffer>();
+  #peers = new Map<string, PeerCertificate>();
   /** Those of the channel on which each call began. */
-  readonly #peersOf = new WeakMap<grpc.Call, Map<string, Buffer>>();
+  readonly #peersOf = new WeakMap<grpc.Call, Map<string, PeerCertificate>>();
 
   constructor(readonly endpoint: Endpoint) {}
 
@@ -98,9 +102,12 @@ export class Connection {
     return this.endpoint.tls?.certificates.ca.includes(this.#certificates?.ca ?? "") === false;
   }
 
-  /** Proxies allow 100 streams on a connection, and gRPC makes any more wait. */
   get isCrowded(): boolean {
     return this.#streams >= CROWD;
+  }
+
+  get isFull(): boolean {
+    return this.#streams >= MOST_STREAMS;
   }
 
   converse<Sent, Received>(
@@ -194,28 +201,28 @@ export class Connection {
   /** Credentials for a channel, which from then on is watched for gateways that have been revoked. */
   #secure(tls: TlsFolder): grpc.ChannelCredentials {
     tls.refresh();
-    this.#certificates = tls.certificates;
+    const certificates = (this.#certificates = tls.certificates);
     const { secureContext, checkServerIdentity } = tls.optionsFor(this.endpoint.host);
-    const peers = (this.#peers = new Map<string, Buffer>());
+    const peers = (this.#peers = new Map<string, PeerCertificate>());
     let reviewed = tls.revocations;
     this.#review = setInterval(() => {
       tls.refresh();
       if (tls.revocations === reviewed) return;
       reviewed = tls.revocations;
-      if (![...peers.values()].some((peer) => tls.isRevoked(peer))) return;
+      if (![...peers.values()].some((peer) => tls.isRevoked(peer, certificates))) return;
       if (peers === this.#peers) this.#startAfresh();
       for (const call of this.#callsAt(peers)) call.cancel();
     }, REVIEW_MS).unref();
     return grpc.ChannelCredentials.createFromSecureContext(secureContext, {
       checkServerIdentity(host, peer) {
         const refusal = checkServerIdentity(host, peer);
-        if (!refusal) peers.set(peer.fingerprint256, peer.raw);
+        if (!refusal) peers.set(peer.fingerprint256, peer);
         return refusal;
       },
     });
   }
 
-  #callsAt(peers: Map<string, Buffer>): grpc.Call[] {
+  #callsAt(peers: Map<string, PeerCertificate>): grpc.Call[] {
     return [...this.#calls].filter((call) => this.#peersOf.get(call) === peers);
   }
 

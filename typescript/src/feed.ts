@@ -95,6 +95,7 @@ export class Feed {
     try {
       for (let failures = 0; ;) {
         if (!this.#source && this.gateways.feeds.isMoving()) await this.gateways.feeds.moved();
+        for (let dial; !this.#source && (dial = this.gateways.feeds.nextConnection());) await dial;
         this.closed.throwIfAborted();
         const source = (this.#source ??= new Source(this.gateways.feeds.current(), { ...this.subscription }));
         let message;

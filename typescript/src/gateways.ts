@@ -93,7 +93,7 @@ export class Gateways {
     if (this.#closed || !connection) throw clientClosed();
     // Calls that are aborted sooner than they would time out must not keep the client on a dead gateway.
     connection.expectWord(this.timeoutMs / 2, () => this.moveOn(connection, connection.silence()));
-    if (connection.isCrowded) this.#dialSuccessor(connection);
+    if (connection.isCrowded) void this.#dialSuccessor(connection);
     return connection;
   }
 
@@ -108,6 +108,14 @@ export class Gateways {
     if (dial) await waitAtMost(this.#failedAt + MOVE_MS - now(), dial.ended);
   }
 
+  /** For watches, of which hundreds may open at once. While it gives anything, await that and ask again. */
+  nextConnection(): Promise<void> | undefined {
+    const connection = this.#connections[0];
+    if (this.#closed || !connection?.isFull) return undefined;
+    const leftMs = (connection.filledAt ??= now()) + this.timeoutMs - now();
+    return leftMs > 0 ? waitAtMost(leftMs, this.#dialSuccessor(connection)) : undefined;
+  }
+
   /** The calls that are open go on under the old certificate. */
   #takeUpFiles(connection: Connection): void {
     const successor = this.#dials.get(connection)?.successor;
@@ -116,7 +124,7 @@ export class Gateways {
     } else if (successor?.isOutdated) {
       successor.close();
     } else if (!successor) {
-      this.#dialSuccessor(connection);
+      void this.#dialSuccessor(connection);
       // The gateway may refuse the new files for long, so only the first dial is waited for.
       if (!connection.hasAwaitedRenewal) this.#failedAt = now();
       connection.hasAwaitedRenewal = true;
@@ -124,8 +132,9 @@ export class Gateways {
   }
 
   /** A connection that works is replaced only once the new one does, since its name may no longer resolve. */
-  #dialSuccessor(connection: Connection): void {
-    if (this.#dials.has(connection)) return;
+  #dialSuccessor(connection: Connection): Promise<void> {
+    const dial = this.#dials.get(connection);
+    if (dial) return dial.ended;
     const successor = new Connection(connection.endpoint);
     const ended = new Promise<void>((resolve) => {
       successor.client.waitForReady(Date.now() + Math.min(this.timeoutMs, DIAL_MS), (failure) => {
@@ -135,6 +144,7 @@ export class Gateways {
       });
     });
     this.#dials.set(connection, { successor, ended });
+    return ended;
   }
 
   #replace(connection: Connection, successor: Connection): boolean {
@@ -164,7 +174,7 @@ export class Gateways {
       this.#replace(connection, new Connection(connection.endpoint));
     } else if (!this.#dials.has(connection)) {
       this.#failedAt = now();
-      this.#dialSuccessor(connection);
+      void this.#dialSuccessor(connection);
     }
   }
 

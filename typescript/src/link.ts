@@ -15,6 +15,9 @@ const ROLLBACK_MS = 1000;
 /** A gateway sends no ping until a stream's first message is whole, so a larger one goes behind the options. */
 const FIRST_BYTES = 4 << 10;
 
+/** A proxy refuses the streams that cross the end of its connection, or that it has sent to a gateway that has stopped. */
+const SPARE_TRIES = 2;
+
 export type Call = Partial<pb.Request>;
 
 export class Link {
@@ -120,7 +123,8 @@ export class Link {
         try {
           return await this.#send(stream, messages, total.leftMs / share, timeoutMs / share);
         } catch (error) {
-          const mayGoOn = (others > 0 || stream.mayBeginAgain) && !this.#isClosed;
+          const hasSpare = others > -SPARE_TRIES && !stream.connection.isSilent;
+          const mayGoOn = (others > 0 || hasSpare || stream.mayBeginAgain) && !this.#isClosed;
           if (!(mayGoOn && error instanceof Unavailable && error.transient)) throw error;
         }
         if (stream.heardAt !== undefined) {

@@ -38,7 +38,7 @@ _OPTIONS: list[tuple[str, int | str]] = [
 _DIAGNOSIS_SECONDS = 20.0
 """As long as gRPC gives a dial. A call waits only for its gateway's share of the timeout."""
 _REVIEW_SECONDS = 1.0
-_CROWD = 64
+_CROWD, _MOST_STREAMS = 64, 96
 """Proxies allow 100 streams on a connection, and gRPC makes any more wait."""
 _DIALS = (1, 4, 16)
 """A load balancer may show one gateway's certificate, and then send gRPC to another. So each try dials more often."""
@@ -57,6 +57,8 @@ class Channel:
         """When the first stream was opened since the gateway was last heard."""
         self.heard_at = 0.0
         self.has_awaited_renewal = False
+        self.lacks_successor = False
+        """None could be dialled, so it takes streams past its limit."""
         self._wire: Wire | None = None
         self.session = Session(self)
         self._questions: set[asyncio.Future[None]] = set()
@@ -78,7 +80,11 @@ class Channel:
 
     @property
     def is_crowded(self) -> bool:
-        return self._wire is not None and self._wire.streams >= _CROWD
+        return self._wire is not None and len(self._wire.streams) >= _CROWD
+
+    @property
+    def is_full(self) -> bool:
+        return self._wire is not None and len(self._wire.streams) >= _MOST_STREAMS and not self.lacks_successor
 
     @property
     def is_outdated(self) -> bool:
@@ -279,7 +285,13 @@ class Channel:
 
     async def _clear(self, tls: Tls) -> None:
         """Judges the calls that began while gRPC took any certificate of the authority's."""
-        if not await _peers.are_trusted(self._target, tls):
+        # gRPC does not show their intermediate authorities.
+        fetching = asyncio.create_task(self.endpoint.check_certificates(_DIALS[1]))
+        try:
+            are_trusted = await _peers.are_trusted(self._target, tls)
+        finally:
+            fetching.cancel()
+        if not are_trusted:
             for call, trusted in list(self._calls.items()):
                 if trusted is None:
                     call.cancel()

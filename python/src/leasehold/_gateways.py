@@ -138,6 +138,14 @@ class Gateways:
         if (dial := self._dials.get(self._channels[0])) and (left := self._failed_at + _MOVE_SECONDS - now()) > 0:
             await asyncio.wait([dial[0]], timeout=left)
 
+    async def with_room(self) -> Channel:
+        """Like `moved` and `current`, for watches, of which hundreds may open at once."""
+        await self.moved()
+        while (channel := self.current()).is_full and (dial := self._dials.get(channel)):
+            await asyncio.wait([dial[0]])
+            channel.lacks_successor |= channel in self._channels
+        return channel
+
     def failed(self, channel: Channel, error: errors.Error | None = None) -> None:
         """Moves on. An error of this gateway's setup is made transient, unless all the others have one too."""
         if isinstance(error, errors.Unavailable) and not error.transient:

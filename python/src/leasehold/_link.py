@@ -18,6 +18,8 @@ ROLLBACK_SECONDS = 1.0
 """How long a rollback waits for its own gateway, and then for the others."""
 _FIRST_BYTES = 1 << 12
 """A gateway sends no ping until a stream's first message is whole, so a larger one goes behind the options."""
+_SPARE_TRIES = 2
+"""A proxy refuses the streams that cross the end of its connection, or whose gateway has stopped."""
 
 
 class Link:
@@ -26,6 +28,7 @@ class Link:
         options.ping_ms = milliseconds(gateways.timeout / 4)
         # It sends nothing ahead of an answer.
         options.commit_despite_errors = True
+        options.takes_split_values = True
         self.token = ""
         self.resumed: pb.Resumed | None = None
         self.waited: Waited | None = None
@@ -35,6 +38,8 @@ class Link:
         self._answered = self._closed = False
         self._spoke_at = -math.inf
         """The last word on a stream that has broken."""
+        self._may_repeat = False
+        """That stream was never answered, and did not fall silent."""
 
     @property
     def lease_lost(self) -> bool:
@@ -53,7 +58,8 @@ class Link:
             try:
                 return await self._attempt(requests, share, patience)
             except errors.Unavailable as error:
-                if others <= 0 and not isinstance(error, Stuck):
+                has_spare = self._may_repeat and error.transient and others > -_SPARE_TRIES
+                if others <= 0 and not has_spare and not isinstance(error, Stuck):
                     raise
             if self._spoke_at > began:
                 _shorten_wait(requests[-1], self._spoke_at - began)
@@ -105,6 +111,7 @@ class Link:
         return pb.FinishRequest(token=self.token, resumed=self.resumed, **{call: pb.Empty()})
 
     async def _attempt(self, requests: list[pb.Request], to_accept: float, patience: float) -> list[pb.Response]:
+        self._may_repeat = False
         if self._stream is None:
             await self.gateways.moved()
             if (channel := self.gateways.current()).must_check():
@@ -124,6 +131,7 @@ class Link:
         except BaseException as error:
             stream.cancel()
             self._stream, self._spoke_at = None, stream.heard_at
+            self._may_repeat = not (self._answered or stream.channel.silent)
             if isinstance(error, errors.Unavailable):
                 self._check_not_closed_meanwhile()
                 self.gateways.failed(stream.channel, error)

@@ -172,12 +172,12 @@ class Watch:
         self._check_open()
         feeds, deadline, failures = self._gateways.feeds(), math.inf, 0
         while True:
-            if not self._open:
-                await feeds.moved()
+            channel, message = self._open[0] if self._open else await feeds.with_room(), pb.Commits()
             self._check_open()
-            channel, message = self._open[0] if self._open else feeds.current(), pb.Commits()
             try:
-                message = await self._read(channel)
+                if not self._open and not await self._subscribe(channel):
+                    continue
+                message = await self._read()
                 self._bookmark.resume = message.resume or self._bookmark.resume
                 if message.again:
                     self._drop()
@@ -204,13 +204,24 @@ class Watch:
         if self._bookmark.is_closed:
             raise errors.Invalid("the watch is closed")
 
-    async def _read(self, channel: Channel) -> pb.Commits:
-        patience = max(self._gateways.timeout, 1)
-        if self._open is None:
-            await channel.check(patience)
+    @property
+    def _patience(self) -> float:
+        return max(self._gateways.timeout, 1)
+
+    async def _subscribe(self, channel: Channel) -> bool:
+        """It does not if others have filled the connection while its certificate was checked."""
+        if channel.must_check():
+            await channel.check(self._patience)
             self._check_open()
-            self._open = (channel, channel.watch(self._bookmark.subscription()))
+            if channel.is_full:
+                return False
+        self._open = (channel, channel.watch(self._bookmark.subscription()))
+        return True
+
+    async def _read(self) -> pb.Commits:
+        assert self._open
         if self._reading is None:
+            patience = self._patience
             self._reading = asyncio.create_task(_read(*self._open, patience, 0 if self._after_ready else patience))
         await asyncio.wait([reading := self._reading])
         self._check_open()
@@ -252,11 +263,13 @@ async def _read(channel: Channel, call: WatchCall, patience: float, to_diagnose:
         try:
             async with asyncio.timeout(patience):
                 if isinstance(message := await call.read(), pb.Commits):
+                    channel.hear()
                     return message
         except grpc.aio.AioRpcError as error:
             return await channel.explain(error, to_diagnose)
         except TimeoutError:
-            channel.silent = True
+            # That would end its other watches.
+            channel.silent |= now() >= channel.heard_at + patience
     return errors.Unavailable(f"the stream from gateway {channel.endpoint.address} has stopped")
 
 

@@ -51,8 +51,8 @@ class Wire:
         self.channel: grpc.aio.Channel | None = None
         self._tasks: set[asyncio.Task[Any]] = set()
         self.carriers: set[_Carrier] = set()
-        self.streams = 0
-        """How many calls are open that have no deadline."""
+        self.streams: set[_Carrier] = set()
+        """The calls that have no deadline, from when their owners make them."""
         _process.note_opened(self)
         self.post(self._open, target, credentials, options)
 
@@ -141,6 +141,8 @@ class Call(Generic[Answer]):
         self._news, self._is_done = asyncio.Event(), False
         self._wire, self._carrier = wire, _Carrier(self, wire)
         body = None if request is None else request.SerializeToString()
+        if seconds is None:
+            wire.streams.add(self._carrier)
         wire.post(self._carrier.start, name, kind, body, seconds, tuple((headers or {}).items()))
 
     def write(self, message: Message, is_last: bool = False) -> None:
@@ -239,7 +241,7 @@ class _Carrier:
         def end(task: asyncio.Task[bool]) -> None:
             self._wire.carriers.discard(self)
             _with_farewells.discard(self)
-            self._wire.streams -= seconds is None
+            self._wire.streams.discard(self)
             self._tell(Call._end, not task.cancelled() and task.result(), self._error)
             self._outbox.put_nowait(None)
             self._reader = None
@@ -247,7 +249,6 @@ class _Carrier:
                 self._parting.cancel()
 
         self._wire.carriers.add(self)
-        self._wire.streams += seconds is None
         self.task = asyncio.create_task(self._carry(f"/leasehold.v1.Gateway/{name}", kind, body, seconds, headers))
         self.task.add_done_callback(end)
 

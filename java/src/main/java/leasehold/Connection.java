@@ -122,8 +122,9 @@ final class Connection {
         return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - bornAt);
     }
 
-    void awaitDial() {
-        new Countdown(DIAL_WAIT_MS - ageMs()).await(dialled);
+    /** Until it works or has failed, or is no longer young. */
+    void awaitDial(long longerMs) {
+        new Countdown(DIAL_WAIT_MS + longerMs - ageMs()).await(dialled);
     }
 
     /** The address that has answered. */

@@ -31,7 +31,7 @@ import leasehold.v1.HoldExtended;
 final class Pool {
     static final long ROUND_PAUSE_MS = 50;
     /** Proxies allow 100 streams on a connection, and gRPC makes any more wait. */
-    private static final int CROWD = 64;
+    private static final int CROWD = 64, FULL = 96;
     /** The first try is short, since the connection may be stuck while a new one would work. */
     private static final long FIRST_TRY_MS = 2000;
 
@@ -69,19 +69,20 @@ final class Pool {
     /** The connection for a call, which must release it. */
     Connection acquire() {
         Choice choice;
+        boolean isSpareFull;
         lock.lock();
         try {
             if (isClosed) throw closed();
             choice = choose();
             choice.wanted.users.incrementAndGet();
-            if (choice.spare != null) choice.spare.users.incrementAndGet();
+            isSpareFull = choice.spare != null && choice.spare.users.incrementAndGet() > FULL;
         } finally {
             lock.unlock();
         }
         Connection chosen = choice.wanted;
         if (choice.spare != null) {
             try {
-                chosen.awaitDial();
+                chosen.awaitDial(isSpareFull ? timeoutMs / 3 : 0);
             } catch (Cancelled e) {
                 chosen.release();
                 choice.spare.release();
