@@ -9,6 +9,7 @@
 use bytes::Bytes;
 use leasehold_proto::{Contents, DamagedRange};
 use leasehold_proto::{Timestamp, TxnId};
+use std::sync::Weak;
 
 /// Separate ordered key spaces.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
@@ -215,6 +216,16 @@ pub trait Rows {
     /// that filled the store are no later than `received`.
     fn may_have_lost_verdict(&self, _key: &[u8], _since: Timestamp, _received: Timestamp) -> bool {
         true
+    }
+
+    /// For how many microseconds its reads have waited for the disk so far.
+    fn waited(&self) -> u64 {
+        0
+    }
+
+    /// Has other threads bring these rows into memory. They hold what it returns until they have.
+    fn read_ahead(&self, _keys: Vec<Bytes>) -> Weak<()> {
+        Weak::new()
     }
 
     /// Reads see the writes of every log entry up to this index, and maybe some later ones.

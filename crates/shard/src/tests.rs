@@ -2,6 +2,7 @@
 
 mod attempts;
 mod backlogs;
+mod cold_rows;
 mod counters;
 mod couriers;
 mod deadlocks;
@@ -34,6 +35,11 @@ struct Memory {
     entries: BTreeMap<(Space, Bytes), Vec<Bytes>>,
     index: u64,
     lookups: std::cell::Cell<usize>,
+    /// How long each waits for the disk.
+    lookup_micros: u64,
+    /// The keys that other threads were to read, and what those hold until they have.
+    read_ahead: std::cell::RefCell<Vec<Key>>,
+    reading: std::sync::Weak<()>,
 }
 
 impl Memory {
@@ -60,6 +66,15 @@ impl Rows for Memory {
         let inside = |(of, key): &(Space, Bytes)| *of == space && key >= start && end.is_none_or(|end| key < end);
         self.entries.iter().filter(|(key, _)| inside(key)).all(|((_, key), all)| visit(key, &all[all.len() - 1]));
         Ok(())
+    }
+
+    fn waited(&self) -> u64 {
+        self.lookups.get() as u64 * self.lookup_micros
+    }
+
+    fn read_ahead(&self, keys: Vec<Key>) -> std::sync::Weak<()> {
+        self.read_ahead.borrow_mut().extend(keys);
+        self.reading.clone()
     }
 
     fn visible(&self) -> u64 {

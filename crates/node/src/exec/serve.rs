@@ -9,7 +9,7 @@ use super::answers::Answers;
 use super::state::Replicated;
 use super::{Executor, State};
 use crate::Event;
-use crate::inbound::{Queued, Rank};
+use crate::inbound::{Parking, Queued, Rank};
 use crate::io::Io;
 use crate::oracle_client::{Asker, Waiter};
 use crate::raft::Consensus;
@@ -230,9 +230,11 @@ impl Executor {
         let is_refused = queued.is_refused(shed);
         let due = match stage {
             Stage::Unread if !is_refused => io.inbound.park(io.now, queued, io.reservations.page_bytes()),
-            _ => Some(queued),
+            _ => Parking::Needless(queued),
         };
-        if let Some(queued) = due {
+        if let Parking::NoRoom(Work::Call(from, ..)) = due {
+            self.flow_control.turned_away(from);
+        } else if let Parking::Needless(queued) = due {
             io.inbound.note_served(io.now, &queued, is_refused);
             if let Some(state) = self.state() {
                 state.store.offer(queued.rows);

@@ -22,6 +22,7 @@ use crate::admission::{Admission, Waits, excess};
 use crate::transport::encoded_size;
 use crate::transport::message::Work;
 use leasehold_machine::contract::{Caller, Machine};
+use leasehold_machine::read_ahead::Kind;
 use leasehold_machine::rows::LookedUp;
 use leasehold_machine::timing::MS;
 use leasehold_proto::shed::{Priority, Shed};
@@ -29,6 +30,7 @@ use leasehold_proto::{GroupId, Lock, Release, Request, TxnId};
 use line::Line;
 use pace::Pace;
 use parked::Parked;
+pub(crate) use parked::Parking;
 use rustc_hash::FxHashMap;
 use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
@@ -292,8 +294,7 @@ impl Inbound {
         all
     }
 
-    /// Gives the call back if it can be served without waiting for the disk.
-    pub fn park(&mut self, now: u64, queued: Queued, page_bytes: usize) -> Option<Queued> {
+    pub fn park(&mut self, now: u64, queued: Queued, page_bytes: usize) -> Parking {
         self.parked.park(now, queued, page_bytes)
     }
 
@@ -330,7 +331,7 @@ impl Inbound {
         is_earned || !self.rations_reads(now, admission)
     }
 
-    /// Drops the new work of a connection that has closed. Returns its other calls, which come before the close.
+    /// Drops the new work of a connection that has closed, and its calls for many rows. Returns its other calls, which come before the close.
     fn close(&mut self, caller: Caller) -> Vec<Queued> {
         self.parked.forget(caller);
         for (held, bytes) in self.held.values_mut() {
@@ -338,7 +339,8 @@ impl Inbound {
         }
         let mut last = Vec::from_iter(self.lines.iter_mut().flat_map(|line| line.remove(caller)));
         last.iter().for_each(|queued| _ = self.left(queued));
-        last.retain(|queued| queued.usual_rank() == Rank::Ordinary);
+        let is_long = |work: &Work| matches!(work, Work::Call(_, request, _) if Kind::of(request) == Kind::Long);
+        last.retain(|queued| queued.usual_rank() == Rank::Ordinary && !is_long(&queued.work));
         last
     }
 

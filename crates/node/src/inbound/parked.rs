@@ -1,14 +1,14 @@
 //! Calls whose rows the store is reading on other threads.
 //!
-//! Invariant: a connection's calls come back in order, so that its waiters join their rows' queues as they came. None comes
+//! Invariant: a connection's calls of one [`Kind`] come back in order, so that its waiters join their rows' queues as they came. None comes
 //! back after its connection has closed, or a dead waiter would join a queue that it had just been taken out of.
 //!
-//! Calls of the change feed have an order and a limit of their own, so no other call ever waits for one.
+//! So no checkout waits for a batch job that shares its connection, nor for the change feed, which has a limit of its own.
 
 use super::Queued;
 use crate::transport::message::Work;
 use leasehold_machine::contract::Caller;
-use leasehold_machine::read_ahead::{Read, ReadAhead};
+use leasehold_machine::read_ahead::{Kind, Read, ReadAhead};
 use leasehold_proto::Request;
 use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
@@ -16,8 +16,18 @@ use std::collections::VecDeque;
 /// Enough to keep the store's threads busy for a round. Past this, new work stays in its line, where its wait counts.
 const ENOUGH: usize = 256;
 
-/// Past this, the reactor reads for itself.
+/// Past this, the reactor reads a short call's rows itself.
 const MAX_BYTES: usize = 32 << 20;
+
+/// Past this, a long call is dropped, to be sent again.
+const MAX_BYTES_FOR_LONG: usize = MAX_BYTES / 4 * 3;
+
+pub(crate) enum Parking {
+    /// It can be served without a long wait for the disk.
+    Needless(Queued),
+    Parked,
+    NoRoom(Work),
+}
 
 struct Place {
     ticket: u64,
@@ -29,8 +39,7 @@ struct Place {
 #[derive(Default)]
 pub(super) struct Parked {
     pub store: Option<Box<dyn ReadAhead>>,
-    /// By connection, and whether they are the feed's.
-    places: FxHashMap<(Caller, bool), VecDeque<Place>>,
+    places: FxHashMap<(Caller, Kind), VecDeque<Place>>,
     due: VecDeque<Queued>,
     next_ticket: u64,
     /// Of those that the store has, without the feed's.
@@ -47,11 +56,18 @@ impl Parked {
         !self.due.is_empty()
     }
 
-    /// Gives the call back if it can be served without waiting for the disk.
-    pub fn park(&mut self, now: u64, mut queued: Queued, page_bytes: usize) -> Option<Queued> {
-        let (Some(store), Work::Call(_, request, _)) = (&mut self.store, &queued.work) else { return Some(queued) };
-        if !store.wants(now, queued.group, request) || self.bytes >= MAX_BYTES {
-            return Some(queued);
+    pub fn park(&mut self, now: u64, mut queued: Queued, page_bytes: usize) -> Parking {
+        let (Some(store), Work::Call(_, request, _)) = (&mut self.store, &queued.work) else {
+            return Parking::Needless(queued);
+        };
+        if !store.wants(now, queued.group, request) {
+            return Parking::Needless(queued);
+        }
+        let kind = Kind::of(request);
+        if kind == Kind::Long && self.bytes >= MAX_BYTES_FOR_LONG {
+            return Parking::NoRoom(queued.work);
+        } else if self.bytes >= MAX_BYTES {
+            return Parking::Needless(queued);
         }
         self.bytes += queued.measure();
         let (caller, ticket, group) = (queued.caller(), self.next_ticket, queued.group);
@@ -59,9 +75,9 @@ impl Parked {
         let read = Read { caller, ticket, group, request };
         (self.next_ticket, self.reading) = (ticket + 1, self.reading + usize::from(!read.is_of_feed()));
         let place = Place { ticket, queued, is_read: false };
-        self.places.entry((caller, read.is_of_feed())).or_default().push_back(place);
+        self.places.entry((caller, kind)).or_default().push_back(place);
         store.begin(read, page_bytes);
-        None
+        Parking::Parked
     }
 
     pub fn next_due(&mut self) -> Option<Queued> {
@@ -75,7 +91,7 @@ impl Parked {
             && let Some(read) = self.store.as_mut().and_then(|store| store.next_done())
         {
             self.reading -= usize::from(!read.is_of_feed());
-            let key = (read.caller, read.is_of_feed());
+            let key = (read.caller, Kind::of(&read.request));
             let Some(places) = self.places.get_mut(&key) else { continue };
             let Ok(index) = places.binary_search_by_key(&read.ticket, |place| place.ticket) else { continue };
             (*request_of(&mut places[index].queued), places[index].is_read) = (read.request, true);
@@ -87,7 +103,7 @@ impl Parked {
     }
 
     pub fn forget(&mut self, caller: Caller) {
-        let places = [false, true].into_iter().filter_map(|of_feed| self.places.remove(&(caller, of_feed)));
+        let places = Kind::ALL.into_iter().filter_map(|kind| self.places.remove(&(caller, kind)));
         self.bytes -= places.flatten().map(|place| place.queued.bytes).sum::<usize>();
         self.bytes -= self.due.iter().filter(|it| it.caller() == caller).map(|it| it.bytes).sum::<usize>();
         self.due.retain(|queued| queued.caller() != caller);
@@ -103,7 +119,7 @@ fn request_of(queued: &mut Queued) -> &mut Request {
 mod tests {
     use super::super::tests::{call, call_of, id};
     use super::*;
-    use leasehold_proto::GroupId;
+    use leasehold_proto::{Get, GroupId, Timestamp};
 
     /// Finishes the last read first.
     struct Backwards(Vec<Read>);
@@ -122,9 +138,17 @@ mod tests {
         }
     }
 
+    fn parks(parked: &mut Parked, call: Queued) -> bool {
+        matches!(parked.park(0, call, 0), Parking::Parked)
+    }
+
+    fn long(id: u64, key_bytes: usize) -> Queued {
+        call_of(0, 1, id, Request::Get(Get { at: Timestamp::NONE, keys: vec![vec![0; key_bytes].into(); 256] }))
+    }
+
     fn with(calls: &[(u64, u64)]) -> Parked {
         let mut parked = Parked { store: Some(Box::new(Backwards(Vec::new()))), ..Parked::default() };
-        calls.iter().for_each(|&(connection, id)| assert!(parked.park(0, call(0, connection, id), 0).is_none()));
+        calls.iter().for_each(|&(connection, id)| assert!(parks(&mut parked, call(0, connection, id))));
         parked
     }
 
@@ -140,10 +164,25 @@ mod tests {
     }
 
     #[test]
+    fn a_short_call_does_not_wait_for_a_long_one_of_its_connection() {
+        let mut parked = with(&[]);
+        assert!(parks(&mut parked, long(10, 1)) && parks(&mut parked, call(0, 1, 11)));
+        assert_eq!(parked.next_due().as_ref().map(id), Some(11));
+    }
+
+    #[test]
+    fn long_calls_leave_room_for_short_ones_and_are_never_left_to_the_reactor() {
+        let mut parked = with(&[]);
+        assert_eq!((0..100).take_while(|&id| parks(&mut parked, long(id, 4_096))).count(), 24);
+        assert!(matches!(parked.park(0, long(100, 1), 0), Parking::NoRoom(_)));
+        assert!(parks(&mut parked, call(0, 1, 101)));
+    }
+
+    #[test]
     fn no_call_comes_back_once_its_connection_has_closed() {
         let mut parked = with(&[(2, 20), (1, 10), (1, 11)]);
         assert_eq!(parked.next_due().as_ref().map(id), Some(10));
-        assert!(parked.park(0, call(0, 1, 12), 0).is_none());
+        assert!(parks(&mut parked, call(0, 1, 12)));
         parked.forget(call(0, 1, 0).caller());
         assert_eq!(drain(&mut parked), [20]);
     }
@@ -151,10 +190,7 @@ mod tests {
     #[test]
     fn calls_are_parked_within_bounds() {
         let (mut parked, large) = (with(&[]), Request::Echo(vec![0; 1 << 20].into()));
-        assert_eq!(
-            (0..100).take_while(|&id| parked.park(0, call_of(0, 1, id, large.clone()), 0).is_none()).count(),
-            32
-        );
+        assert_eq!((0..100).take_while(|&id| parks(&mut parked, call_of(0, 1, id, large.clone()))).count(), 32);
         assert!(drain(&mut parked).into_iter().eq(0..32));
         assert!(with(&[(1, 1); ENOUGH - 1]).has_room() && !with(&[(1, 1); ENOUGH]).has_room());
     }

@@ -18,6 +18,7 @@ use crate::table::effect::{Change, Effect, Target, Values, Write};
 use leasehold_machine::contract::Context;
 use leasehold_machine::rows::{Space, StoreError};
 use leasehold_proto::*;
+use std::sync::Weak;
 
 const SWEEP_MS: u64 = 250;
 /// Between sweeps that have to go round a lost part of the queue.
@@ -27,6 +28,8 @@ const RETRY: Ttl = Ttl::new(5).unwrap();
 /// A step looks up so many rows, and as many more for each second that it is behind.
 const STEP_ROWS: usize = 32;
 const MAX_STEP_ROWS: usize = 1_024;
+/// The sweep waits about a tick for each such batch.
+const READ_AHEAD_ROWS: usize = 4 * MAX_STEP_ROWS;
 
 #[derive(Default)]
 pub struct Expiry {
@@ -52,6 +55,37 @@ struct Sweep {
     next: Key,
     /// It has passed records that no replica can read now.
     has_skipped: bool,
+    /// The rows of the records before this one are in memory, once no thread holds `reading`.
+    unread: Option<Position>,
+    reading: Weak<()>,
+}
+
+impl Sweep {
+    /// Whether the next step's rows are in memory. They are as old as their ttl, so other threads read them first.
+    fn has_rows_at_hand(&mut self, s: &Snapshot) -> bool {
+        if self.unread.is_none() {
+            let (mut keys, mut records, mut unread) = (Vec::new(), 0, Position::END);
+            // The step meets any fault again, and deals with it.
+            let _ = s.cx.rows.scan(Space::Verdicts, &self.next, Some(&Position::END.key()), &mut |key, stored| {
+                let Some(position) = Position::of(key) else { return true };
+                if position.due > self.due_by {
+                    return false;
+                } else if keys.len().max(records) >= READ_AHEAD_ROWS {
+                    unread = position;
+                    return false;
+                }
+                let rows = rows_in(stored).into_iter().flatten();
+                keys.extend(rows.map(|(_, key)| Key::copy_from_slice(&key)));
+                records += 1;
+                true
+            });
+            self.unread = Some(unread);
+            if !keys.is_empty() {
+                self.reading = s.cx.rows.read_ahead(keys);
+            }
+        }
+        self.reading.strong_count() == 0
+    }
 }
 
 /// What one step has found.
@@ -64,6 +98,8 @@ struct Step {
     suspects: Vec<Blob>,
     in_use: Vec<(Ttl, Timestamp, Blob)>,
     unreadable_row: Option<StoreError>,
+    /// The record that it has stopped at, if its rows have yet to be read ahead.
+    unread: Option<Position>,
     /// If the sweep is over.
     next_due: Option<u64>,
 }
@@ -75,8 +111,10 @@ impl Step {
             let Some(position) = Position::of(key) else { return true };
             let late_secs = s.state.expiry_queue.time(s.cx.now).saturating_sub(position.due) as usize / 1_000;
             let most_work = *most_work.get_or_insert(MAX_STEP_ROWS.min(STEP_ROWS * (1 + late_secs)) * LOOKUP_ROWS);
-            if position.due > sweep.due_by || s.rows.work() >= most_work {
+            let is_unread = Some(position) >= sweep.unread;
+            if position.due > sweep.due_by || is_unread || s.rows.work() >= most_work {
                 next_due = Some(position.due).filter(|&due| due > sweep.due_by);
+                self.unread = is_unread.then_some(position);
                 return false;
             }
             s.rows.add_work(1 + stored.len() / 256);
@@ -145,7 +183,12 @@ impl Leader {
         let is_ready = self.state.table.is_indexed() && !self.out.is_behind() && !cx.fullness.is_spent;
         let Some(at) = at.filter(|_| is_ready && !self.is_in_unsafe_recovery(cx)) else { return Ok(()) };
         let (mut step, mut sweep) = (Step::default(), self.expiry.sweep.take().expect("there is one"));
+        if !sweep.has_rows_at_hand(&self.snapshot(cx)) {
+            self.expiry.sweep = Some(sweep);
+            return Ok(());
+        }
         let read = step.read(&self.snapshot(cx), &sweep);
+        sweep.unread.take_if(|_| step.unread.is_some());
         let after_last = Position { number: step.last.number + 1, ..step.last };
         let head = if sweep.has_skipped { Position::default() } else { after_last };
         sweep.next = sweep.next.max(Key::copy_from_slice(&after_last.key()));
@@ -197,7 +240,8 @@ impl Leader {
         let (due_by, entry) = (queue.time(cx.now), self.out.entries());
         if queue.records > *records || due_by >= *next_due {
             let next = Key::copy_from_slice(&queue.head.key());
-            *sweep = Some(Sweep { due_by, began: cx.micros, entry, records: queue.records, next, has_skipped: false });
+            let (began, records, reading) = (cx.micros, queue.records, Weak::new());
+            *sweep = Some(Sweep { due_by, began, entry, records, next, has_skipped: false, unread: None, reading });
             *not_before = cx.now + SWEEP_MS;
             if !self.oracle.is_recent(cx.micros) {
                 self.oracle.ask();

@@ -21,6 +21,8 @@ use std::ops::RangeBounds;
 pub const LOOKUP_ROWS: usize = 8;
 /// And so many bytes of a value as much as one more. A large one is a read of its own, from a value file.
 const ROW_BYTES: usize = 128;
+/// A microsecond of waiting for the disk takes as long as scanning so many.
+const ROWS_IN_A_MICRO: usize = 2;
 
 /// A segment takes no more writes once it has this much.
 const SEGMENT_BYTES: usize = 12 << 10;
@@ -191,7 +193,7 @@ impl Overlay {
     }
 
     pub fn over<'a>(&'a self, rows: &'a dyn Rows) -> View<'a> {
-        View { overlay: self, rows, needs: Cell::new(0), work: Cell::new(0) }
+        View { overlay: self, rows, needs: Cell::new(0), work: Cell::new(0), waited: rows.waited() }
     }
 }
 
@@ -200,6 +202,8 @@ pub struct View<'a> {
     rows: &'a dyn Rows,
     needs: Cell<u64>,
     work: Cell<usize>,
+    /// [`Rows::waited`], when it was made.
+    waited: u64,
 }
 
 /// `start..end` for a `BTreeMap`. The caller has checked that `start` is not after `end`.
@@ -213,9 +217,14 @@ impl<'a> View<'a> {
         self.needs.get()
     }
 
-    /// What has been read through it, in rows of a scan.
+    /// What has been read through it, in rows of a scan. Waits for the disk count, so a bound on this is one on time.
     pub fn work(&self) -> usize {
-        self.work.get()
+        self.work.get() + self.waited() as usize * ROWS_IN_A_MICRO
+    }
+
+    /// For the disk, in microseconds.
+    pub fn waited(&self) -> u64 {
+        self.rows.waited() - self.waited
     }
 
     pub fn add_work(&self, rows: usize) {

@@ -20,7 +20,7 @@ impl Rig {
     }
 
     /// With a ttl of so many seconds, or none for zero. `None` deletes.
-    fn write_rows(&mut self, keys: impl IntoIterator<Item = Key>, secs: Option<u32>) {
+    pub(super) fn write_rows(&mut self, keys: impl IntoIterator<Item = Key>, secs: Option<u32>) {
         let (value, ttl) = (secs.map(|_| Value::from("ann")), secs.and_then(Ttl::new));
         let writes = keys.into_iter().map(|key| Mutation { key, value: value.clone(), ttl, delta: None, held: false });
         self.send(1, Request::Commit(self.commit_request(txn(self.now, 0), writes.collect(), true)));
@@ -29,7 +29,7 @@ impl Rig {
     }
 
     /// Each key with the time at which it is due.
-    fn queued(&self) -> Vec<(Key, u64)> {
+    pub(super) fn queued(&self) -> Vec<(Key, u64)> {
         let records = self.rows.entries.iter().filter_map(|((_, key), all)| Some((Position::of(key)?, all.last()?)));
         let rows =
             records.flat_map(|(at, record)| rows_in(record).unwrap().into_iter().map(move |row| (row.1, at.due)));

@@ -27,6 +27,11 @@ impl ByGroup {
             self.period_ends_at = micros + PERIOD_MICROS;
             self.found.clear();
         }
+        self.find(group)
+    }
+
+    /// As of the last period in which any was asked for.
+    pub fn find(&mut self, group: GroupId) -> Option<Arc<Scheduler>> {
         self.found.entry(group).or_insert_with(|| find(&self.schedulers, group)).upgrade()
     }
 }

@@ -21,6 +21,16 @@ const DETOUR_MICROS: u64 = 30;
 const FIRST_DEBT_MICROS: u64 = 64 * DETOUR_MICROS;
 const MOST_DEBT_MICROS: u64 = 10_000 * DETOUR_MICROS;
 
+thread_local! {
+    static BYTES: Cell<u64> = const { Cell::new(0) };
+    static WAITED: Cell<u64> = const { Cell::new(0) };
+}
+
+/// In microseconds, for any store.
+pub fn waited_by_thread() -> u64 {
+    WAITED.get()
+}
+
 pub struct DiskWaits {
     debt_micros: AtomicU64,
 }
@@ -43,12 +53,12 @@ impl DiskWaits {
 
     /// Counts the time of `lookup` if this thread has read from a disk.
     pub fn timed<T>(&self, lookup: impl FnOnce() -> T) -> T {
-        thread_local!(static BYTES: Cell<u64> = const { Cell::new(0) });
         let began = Instant::now();
         let found = lookup();
         let micros = began.elapsed().as_micros() as u64;
         if micros > DETOUR_MICROS && BYTES.replace(os::bytes_read_by_thread()) != BYTES.get() {
             self.note_wait(micros);
+            WAITED.set(WAITED.get() + micros);
         }
         found
     }

@@ -10,15 +10,13 @@
 use super::Schedulers;
 use super::by_group::ByGroup;
 use super::part::Part;
-use super::read_ahead::{keys, newcomer};
 use bytes::Bytes;
 use leasehold_machine::prefetch::BATCH;
+use leasehold_machine::read_ahead::{FEW_ROWS, Lookup, lookups, rows_wanted};
 use leasehold_machine::rows::{FoundRow, LookedUp, NEWEST, Space, verdict_key};
 use leasehold_proto::{GroupId, Request, Timestamp};
 use std::collections::VecDeque;
 
-/// A larger call would hold up the thread's other connections.
-const MAX_KEYS: usize = 16;
 /// What is found stays in memory while the call stands in line.
 const MAX_BYTES: usize = 8 << 10;
 
@@ -77,18 +75,26 @@ impl EarlyLookups {
 
     /// `micros` is a monotonic clock. Any row may be left out.
     pub fn look_up(&mut self, micros: u64, group: GroupId, request: &Request) -> LookedUp {
-        let (keys, verdict) = (keys(request), newcomer(request));
-        if keys.is_empty() && verdict.is_none() || keys.len() > MAX_KEYS {
+        // A longer call would hold up the thread's other connections.
+        if rows_wanted(request) > FEW_ROWS {
+            return LookedUp::default();
+        }
+        let mut keys = Vec::new();
+        lookups(request, &mut |lookup| match lookup {
+            Lookup::Row(key, _) => keys.push((Space::Rows, key.clone())),
+            Lookup::Verdict(txn) => keys.push((Space::Verdicts, Bytes::copy_from_slice(&verdict_key(txn)))),
+            Lookup::Range { .. } => {}
+        });
+        if keys.is_empty() {
             return LookedUp::default();
         }
         let Some(store) = self.stores.get(micros, group).filter(|store| !store.disk_waits.is_cold()) else {
             return LookedUp::default();
         };
         let version = store.tree.version();
-        let verdict = verdict.map(|txn| (Space::Verdicts, Bytes::copy_from_slice(&verdict_key(txn))));
-        let (mut rows, mut bytes) = (Vec::with_capacity(keys.len() + usize::from(verdict.is_some())), 0);
+        let (mut rows, mut bytes) = (Vec::with_capacity(keys.len()), 0);
         store.disk_waits.timed(|| {
-            for (space, key) in verdict.into_iter().chain(keys.into_iter().map(|key| (Space::Rows, key.clone()))) {
+            for (space, key) in keys {
                 let Ok(value) = version.get(Part::of(space, &key), &key, NEWEST) else { break };
                 bytes += value.as_ref().map_or(0, Bytes::len);
                 if bytes > MAX_BYTES {

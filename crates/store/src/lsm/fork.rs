@@ -78,7 +78,7 @@ impl Drop for Birth {
         if let Some(fork) = self.fork.take() {
             fork.fail(orphaned());
             // Its tasks are dropped in turn, so its own forks fail too.
-            fork.begin_with(Task::Free(Vec::new()));
+            fork.begin_with(Task::Create);
         }
         self.version = None;
         self.parent.release_files();

@@ -48,6 +48,7 @@ mod value_writer;
 mod values;
 mod verify;
 mod version;
+mod warming;
 mod workers;
 mod writer;
 
@@ -90,7 +91,7 @@ pub fn any_is_behind(schedulers: &Schedulers) -> bool {
 /// All the stores of a node, each in a folder of its own.
 pub struct Stores {
     shared: Arc<Shared>,
-    _threads: ([Workers; 3], Scrubber),
+    _threads: ([Workers; 5], Scrubber),
 }
 
 impl Stores {
@@ -106,9 +107,15 @@ impl Stores {
     ) -> Result<Stores> {
         file::create_folder(&folder)?;
         let start = |name| Workers::start(name, options.background_threads.max(1), Priority::Low).writing(&folder);
-        let workers = [start("flush")?, start("compact")?, Workers::start("mend", 1, Priority::Low).writing(&folder)?];
+        let workers = [
+            start("flush")?,
+            start("compact")?,
+            Workers::start("mend", 1, Priority::Low).writing(&folder)?,
+            Workers::start("read-long", read_ahead::THREADS, Priority::Normal).writing(&folder)?,
+            Workers::start("free", 1, Priority::Low).writing(&folder)?,
+        ];
         let scrubber = Scrubber::start(schedulers.clone(), options.scrub_period)?;
-        let [flushes, compactions, mends] = workers.each_ref().map(|workers| workers.queue.clone());
+        let [flushes, compactions, mends, long_reads, frees] = workers.each_ref().map(|workers| workers.queue.clone());
         let shared = Shared {
             folder,
             format,
@@ -119,7 +126,7 @@ impl Stores {
             reporter,
             pacer,
             space,
-            queues: Queues { flushes, compactions, mends, scrubber: scrubber.thread() },
+            queues: Queues { flushes, compactions, mends, long_reads, frees, scrubber: scrubber.thread() },
         };
         for path in file::list(&shared.folder)?.iter().filter(|path| path.extension() == Some("old".as_ref())) {
             std::fs::remove_dir_all(path).writing(path)?;

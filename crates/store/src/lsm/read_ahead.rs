@@ -3,25 +3,27 @@
 //! Invariant: it decides only whether a call's rows may be on the disk. The reactor's queue decides when it is served.
 //!
 //! While a store's rows are coming from the disk, a call first goes to a thread that reads its rows and throws them away. Many
-//! calls thus wait for the disk at once, and the reactor then finds their blocks cached. Other stores' calls are not wanted.
+//! calls thus wait for the disk at once, and the reactor then finds their blocks cached. Other stores' calls are not wanted,
+//! unless they look up so many rows in one step that the reactor could not afford to find out.
+//!
+//! Long calls have threads of their own, so a batch job keeps no checkout from the disk.
 
 use super::Schedulers;
-use super::by_group::{self, ByGroup};
+use super::by_group::ByGroup;
 use super::feed_ahead::FeedAhead;
-use super::part::Part;
-use super::values::ValueReader;
-use super::version::Version;
+use super::warming::Warming;
 use super::workers::{Priority, Workers};
-use leasehold_machine::read_ahead::Read;
-use leasehold_machine::rows::{NEWEST, ROWS_PER_STEP, Space, verdict_key};
+use leasehold_machine::read_ahead::{Kind, Read, lookups, rows_wanted};
 use leasehold_proto::limits::CHUNK_BYTES;
-use leasehold_proto::{Commit, GroupId, Key, Lock, Prewrite, Request, TxnId};
+use leasehold_proto::{GroupId, Lookup, Request};
+use std::collections::VecDeque;
 use std::sync::{Arc, mpsc};
 
-const THREADS: usize = 16;
+/// For short calls, and as many for long ones.
+pub(super) const THREADS: usize = 16;
 
-/// For a larger call the reactor reads for itself.
-const MAX_CALL_BYTES: usize = 64 << 10;
+/// A call that looks up more rows than this in one step is read ahead in any store.
+const MOST_ON_TRUST: usize = 128;
 
 /// Hands a read back, and wakes its reactor.
 pub(super) type Finish = Arc<dyn Fn(Read) + Send + Sync>;
@@ -67,26 +69,23 @@ impl leasehold_machine::read_ahead::ReadAhead for ReadAhead {
             self.feed.share.note_commit();
         }
         let is_cold = self.stores.get(micros, group).is_none_or(|store| store.disk_waits.may_be_cold());
-        let reads_rows = || matches!(request, Request::Scan(_)) || !keys(request).is_empty();
-        (is_cold && reads_rows() && wire_bytes(request) <= MAX_CALL_BYTES)
-            || (self.feed.wants(group, request) && wire_bytes(request) <= CHUNK_BYTES)
+        let is_risky = |rows| if is_cold { rows > 0 } else { rows > MOST_ON_TRUST && !is_paged(request) };
+        is_risky(rows_wanted(request))
+            || (self.feed.wants(group, request) && leasehold_proto::format::size(request) <= CHUNK_BYTES)
     }
 
     fn begin(&mut self, call: Read, page_bytes: usize) {
-        if call.is_of_feed() {
-            return self.feed.begin(call, page_bytes, self.finish.clone());
+        let (kind, finish) = (Kind::of(&call.request), self.finish.clone());
+        if kind == Kind::Feed {
+            return self.feed.begin(call, page_bytes, finish);
         }
-        let (schedulers, finish, mut call) = (self.stores.schedulers.clone(), self.finish.clone(), Some(call));
-        self.workers.queue.push(Box::new(move || {
-            let call = call.take().expect("the task runs once");
-            if let Some(store) = by_group::find(&schedulers, call.group).upgrade() {
-                // The reactor meets any fault again, and deals with it.
-                let _ = store.disk_waits.timed(|| read(&store.tree.version(), &call.request));
-                store.disk_waits.note_detour();
-            }
-            finish(call);
-            false
-        }));
+        let Some(store) = self.stores.find(call.group) else { return finish(call) };
+        let mut wanted = VecDeque::new();
+        lookups(&call.request, &mut |lookup| wanted.push_back(lookup.cloned()));
+        let threads = if kind == Kind::Long { &store.queues.long_reads } else { &self.workers.queue };
+        // Pages may have grown by the time that it is served.
+        let most_bytes = if is_paged(&call.request) { CHUNK_BYTES.min(4 * page_bytes) } else { usize::MAX };
+        Warming::begin(threads, Arc::downgrade(&store), wanted, most_bytes, move || finish(call));
     }
 
     fn next_done(&mut self) -> Option<Read> {
@@ -98,50 +97,12 @@ impl leasehold_machine::read_ahead::ReadAhead for ReadAhead {
     }
 }
 
-/// The rows that the request looks up. A row that is locked has been looked up already.
-pub(super) fn keys(request: &Request) -> Vec<&Key> {
+/// Its shard reads a page of it, in slices that end at any long wait for the disk.
+fn is_paged(request: &Request) -> bool {
     match request {
-        Request::Lock(lock) => lock.keys.iter().map(|(key, _)| key).collect(),
-        Request::Get(get) => get.keys.iter().collect(),
-        Request::Prewrite(Prewrite { writes, .. }) | Request::Commit(Commit { writes, .. }) => {
-            writes.iter().filter(|write| !write.held).map(|write| &write.key).collect()
-        }
-        _ => Vec::new(),
+        Request::Restoring(lookup) => !matches!(*lookup.0, Lookup::Lock(_)),
+        _ => matches!(request, Request::Get(_) | Request::Scan(_) | Request::Verify(_)),
     }
-}
-
-/// The transaction whose verdict the request looks up, because it has no record yet.
-pub(super) fn newcomer(request: &Request) -> Option<TxnId> {
-    match request {
-        Request::Lock(Lock { txn, open: Some(_), .. }) | Request::Commit(Commit { txn, one_shot: true, .. }) => {
-            Some(txn.id)
-        }
-        _ => None,
-    }
-}
-
-fn wire_bytes(request: &Request) -> usize {
-    leasehold_proto::format::size(request)
-}
-
-fn read(version: &Version, request: &Request) -> crate::error::Result<()> {
-    if let Some(txn) = newcomer(request) {
-        version.get(Part::Verdicts, &verdict_key(txn), NEWEST)?;
-    }
-    if let Request::Scan(scan) = request {
-        let stretch = version.stretch(Space::Rows, &scan.start, scan.end.as_deref(), scan.order);
-        let mut rows = version.scan(&stretch, NEWEST)?;
-        // A page, and the row that the next one starts at.
-        let (mut values, mut bytes) = (ValueReader::new(version.values.clone()), 0);
-        for _ in 0..=ROWS_PER_STEP.min(scan.limit as usize) {
-            let Some(row) = rows.advance()?.filter(|row| !stretch.is_past(row.key())) else { break };
-            if bytes >= CHUNK_BYTES {
-                break;
-            }
-            bytes += row.key().len() + values.value(&row)?.len();
-        }
-    }
-    keys(request).into_iter().try_for_each(|key| version.get(Part::of(Space::Rows, key), key, NEWEST).map(drop))
 }
 
 #[cfg(test)]
@@ -158,13 +119,10 @@ mod tests {
     }
 
     #[test]
-    fn only_small_calls_that_read_rows_are_wanted_and_each_comes_back_once() {
+    fn only_calls_that_read_rows_are_wanted_and_each_comes_back_once() {
         let (wake, woken) = mpsc::channel();
         let mut ahead = ReadAhead::start(Schedulers::default(), move || wake.send(()).unwrap()).unwrap();
-        assert_eq!(
-            [get(1), get(MAX_CALL_BYTES), Request::Probe].map(|it| ahead.wants(0, 0, &it)),
-            [true, false, false]
-        );
+        assert_eq!([get(1), get(1 << 20), Request::Probe].map(|it| ahead.wants(0, 0, &it)), [true, true, false]);
         let caller = Caller { node: 1, connection: 1 };
         (0..100).for_each(|ticket| ahead.begin(Read { caller, ticket, group: 0, request: get(ticket as usize) }, 0));
         woken.iter().take(100).for_each(drop);

@@ -9,7 +9,6 @@ use super::export::Reader;
 use super::flusher::{Flusher, Sealed};
 use super::fork::{self, Birth};
 use super::ingest;
-use super::memtable::Memtable;
 use super::mend;
 use super::pacer::Pressures;
 use super::part::Part;
@@ -56,8 +55,6 @@ pub enum Task {
     BeBorn(Birth),
     SetSlots(Slots),
     BeginPurge,
-    /// Freeing a large index takes a while.
-    Free(#[expect(dead_code, reason = "it is here to be dropped")] Vec<Memtable>),
 }
 
 #[derive(Clone)]
@@ -66,6 +63,9 @@ pub struct Queues {
     pub compactions: Arc<Queue>,
     /// One thread takes these, so they are done in order.
     pub mends: Arc<Queue>,
+    pub long_reads: Arc<Queue>,
+    /// Freeing a large memtable takes a while. This thread never waits for the disk.
+    pub frees: Arc<Queue>,
     pub scrubber: Thread,
 }
 
@@ -273,7 +273,6 @@ impl Scheduler {
                 purge::begin(&self.tree, self.purges, safe_point)?;
                 self.compact();
             }
-            Task::Free(_) => {}
         }
         Ok(())
     }

@@ -19,7 +19,8 @@ use super::shared::Shared;
 use super::table::Entry;
 use super::values::ValueReader;
 use super::version::{Stretch, Version};
-use super::{export, ingest, scrubber};
+use super::warming::Warming;
+use super::{disk_waits, export, ingest, scrubber};
 use crate::error::{Result, unless_damaged};
 use bytes::Bytes;
 use leasehold_machine::contract::Checkpoint;
@@ -27,15 +28,16 @@ use leasehold_machine::disk::{Store, StoreId};
 use leasehold_machine::holes::{self, Batch, Batches, Holes, Scrub};
 use leasehold_machine::position::LogEnd;
 use leasehold_machine::range_set::RangeSet;
+use leasehold_machine::read_ahead::Lookup;
 use leasehold_machine::retention::Retention;
 use leasehold_machine::rows::{EXPIRES, Hole, LookedUp, NEWEST, Put, REPLACES, Rows, Space, StoreError, header};
 use leasehold_machine::write_batch::WriteBatch;
 use leasehold_proto::{Order, Slots, Timestamp};
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeSet, VecDeque};
-use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{Sender, channel};
+use std::sync::{Arc, Weak};
 use std::task::Poll;
 
 /// What scans have earned is passed on in amounts of this size.
@@ -147,7 +149,11 @@ impl TableStore {
         while sealed.len() as u64 > self.unfinished_flushes() {
             sealed.pop_front();
             let flushed = self.memtables.iter().filter_map(|memtables| memtables.borrow_mut().pop_back());
-            self.scheduler.submit(Task::Free(flushed.collect()));
+            let mut flushed = Vec::from_iter(flushed);
+            self.scheduler.queues.frees.push(Box::new(move || {
+                flushed.clear();
+                false
+            }));
         }
     }
 
@@ -286,7 +292,11 @@ impl TableStore {
                     None if stored.key().is_none_or(is_past) => return Ok(true),
                     None => {
                         let entry = stored.advance()?.expect("it has a key");
-                        let wants_more = visit(entry.key(), values.value(&entry)?);
+                        let value = match entry.is_pointer {
+                            true => self.scheduler.disk_waits.timed(|| values.value(&entry))?,
+                            false => &entry.value,
+                        };
+                        let wants_more = visit(entry.key(), value);
                         last_stored = Some(entry);
                         wants_more
                     }
@@ -349,6 +359,17 @@ impl Rows for TableStore {
 
     fn may_have_lost_verdict(&self, key: &[u8], since: Timestamp, received: Timestamp) -> bool {
         super::quarantine::may_have_lost_verdict(&self.scheduler.tree.version(), key, since, received)
+    }
+
+    fn waited(&self) -> u64 {
+        disk_waits::waited_by_thread()
+    }
+
+    fn read_ahead(&self, keys: Vec<Bytes>) -> Weak<()> {
+        let (reading, threads) = (Arc::new(()), &self.scheduler.queues.long_reads);
+        let (weak, rows) = (Arc::downgrade(&reading), keys.into_iter().map(|key| Lookup::Row(key, NEWEST)));
+        Warming::begin(threads, Arc::downgrade(&self.scheduler), rows.collect(), usize::MAX, || drop(reading));
+        weak
     }
 
     fn visible(&self) -> u64 {

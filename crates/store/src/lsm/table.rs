@@ -24,6 +24,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 pub const FOOTER_BYTES: u64 = 1024;
 
@@ -238,13 +239,30 @@ pub fn path(folder: &Path, number: u64) -> PathBuf {
     folder.join(format!("{number}.table"))
 }
 
-/// The file's length, and the checksum of its end.
-fn measure(path: &Path) -> Result<(u64, u64)> {
+/// The file's length, and its end.
+fn read_footer(path: &Path) -> Result<(u64, Vec<u8>)> {
     let file = File::open(path).reading_rows(path)?;
     let bytes = file.metadata().reading_rows(path)?.len();
     let mut footer = vec![0; bytes.min(FOOTER_BYTES) as usize];
     file.read_exact_at(&mut footer, bytes.saturating_sub(FOOTER_BYTES)).reading_rows(path)?;
-    Ok((bytes, xxhash_rust::xxh3::xxh3_64(&footer)))
+    Ok((bytes, footer))
+}
+
+/// The file's length, and the checksum of its end.
+fn measure(path: &Path) -> Result<(u64, u64)> {
+    read_footer(path).map(|(bytes, footer)| (bytes, xxh3_64(&footer)))
+}
+
+/// The table of contents of a file of so many `bytes`, if it has the checksum that was written with it. The library sizes an
+/// allocation by it first, and the manifest's sum is of what the disk gave back.
+fn checked_contents(bytes: u64, footer: &[u8]) -> Option<&[u8]> {
+    // A file ends with a mark and two codes, and then the checksum, place and length of its contents.
+    let (rest, _length) = footer.split_last_chunk::<8>()?;
+    let (rest, place) = rest.split_last_chunk()?;
+    let (rest, sum) = rest.split_last_chunk()?;
+    let (rest, _mark) = rest.split_last_chunk::<6>()?;
+    let start = u64::from_le_bytes(*place).checked_sub(bytes - footer.len() as u64)?;
+    rest.get(start as usize..).filter(|contents| xxh3_128(contents) == u128::from_le_bytes(*sum))
 }
 
 impl Table {
@@ -288,9 +306,13 @@ impl Table {
     }
 
     fn check_footer(&self) -> Result<()> {
-        let is_ours = |found| found == (self.summary.bytes, self.summary.footer_sum);
-        let wrong = || damaged(&self.path, "its length or footer is not what the manifest says");
-        self.noting_damage(measure(&self.path).and_then(|found| is_ours(found).then_some(()).ok_or_else(wrong)))
+        self.noting_damage(read_footer(&self.path).and_then(|(bytes, footer)| {
+            if (bytes, xxh3_64(&footer)) != (self.summary.bytes, self.summary.footer_sum) {
+                return Err(damaged(&self.path, "its length or footer is not what the manifest says"));
+            }
+            let wrong = || damaged(&self.path, "its table of contents fails its checksum");
+            checked_contents(bytes, &footer).map(drop).ok_or_else(wrong)
+        }))
     }
 
     pub fn is_open(&self) -> bool {
@@ -528,5 +550,9 @@ mod tests {
             let opened = open(&flipped);
             assert!(matches!(opened, (Err(StoreError::Damaged(_)), true)), "{at}: {opened:?}");
         }
+        // The library would allocate room for four billion sections.
+        let mut huge = sound.clone();
+        huge[contents + 4..][..4].fill(0xff);
+        assert!(matches!(open(&huge), (Err(StoreError::Damaged(why)), true) if why.contains("table of contents")));
     }
 }

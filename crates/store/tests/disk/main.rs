@@ -13,6 +13,7 @@ mod holes;
 mod model;
 mod open_bugs;
 mod purges;
+mod read_ahead;
 mod sales;
 mod small_disks;
 mod stores;

@@ -2,33 +2,8 @@
 
 use crate::harness::*;
 use leasehold_machine::disk::{ClockSetting, Disk};
-use leasehold_machine::read_ahead::ReadAhead;
-use leasehold_proto::{Mutation, Prewrite, Request, Terms, Timestamp, Txn, TxnId};
 use leasehold_store::Event;
 use std::os::unix::fs::{MetadataExt, symlink};
-
-/// journal/bugs/large-writes-of-cold-rows.md. A store that is not open counts as cold.
-#[test]
-#[should_panic(expected = "the reactor reads them itself")]
-fn the_cold_rows_of_a_large_write_are_read_ahead() {
-    let root = tempfile::tempdir().unwrap();
-    let mut ahead = Node::open(root.path()).disk.read_ahead(|| ()).unwrap();
-    let mut are_read_ahead = |rows| {
-        let value = Some(vec![0; 100].into());
-        let write = |row| Mutation {
-            key: format!("row/{row}").into(),
-            value: value.clone(),
-            delta: None,
-            held: false,
-            ttl: None,
-        };
-        let txn = Txn { id: TxnId { coordinator: 1, number: 1 }, primary: 0, lease_ms: 5_000 };
-        let (terms, start_ts, writes) = (Terms::default(), Timestamp::NONE, (0..rows).map(write).collect());
-        ahead.wants(0, 0, &Request::Prewrite(Prewrite { terms, txn, start_ts, writes }))
-    };
-    assert!(are_read_ahead(200));
-    assert!(are_read_ahead(1_000), "the reactor reads them itself");
-}
 
 /// journal/bugs/full-shm-ends-a-node.md. Its marker is a link to a device that has no room.
 #[test]

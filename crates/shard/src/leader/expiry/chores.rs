@@ -53,7 +53,8 @@ impl Stretch {
         let first = Position { due: s.state.expiry_queue.time(s.cx.now) + SOON_MS, number: 0 }.key();
         let (start, mut result) = (Ord::max(&pass.1.next[..], &first), Ok(()));
         s.cx.rows.scan(Space::Verdicts, start, Some(&Position::END.key()), &mut |key, stored| {
-            if self.lookups >= STEP_LOOKUPS || self.bytes > s.state.table.step_bytes() / STEP_PART {
+            let is_spent = self.lookups >= STEP_LOOKUPS || self.lookups > 0 && s.rows.waited() > 0;
+            if is_spent || self.bytes > s.state.table.step_bytes() / STEP_PART {
                 self.next = Some(Key::copy_from_slice(key));
                 return false;
             }
