@@ -108,6 +108,7 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 
 - [log-design](log-design.md): The WAL has segments of its own, instead of raft-engine.
 - [state-engine](state-engine.md): The store is a tree of its own, instead of fjall or RocksDB.
+- [one-memory-budget](one-memory-budget.md): A node has one budget for its log and its unflushed writes.
 - [versions](versions.md): Old versions stay in place, numbered by commit timestamp.
 - [value-files](value-files.md): Large values go to value files, so compaction moves only keys.
 - [disk-path](disk-path.md): Fewer rewrites, short restarts, and scans that jump over deletions.

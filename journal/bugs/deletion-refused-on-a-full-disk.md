@@ -9,6 +9,14 @@
 **Why not further.** A deletion frees space only once it has been flushed and compacted, and the last quarter is what compaction needs. One that was accepted there would free nothing, and would use up the spare log,
 which heartbeats, open transactions and the expiry of history need. So a disk that another program has filled to its end still refuses deletions.
 
+**What else was weighed** for that open case, and not built. The node's own refusals begin at the whole reserve, so it is mostly other programs that take a disk this far.
+
+- Accepting the deletion into the spare log only puts the refusal off by three segments, and then stops heartbeats and expiry too.
+- A ballast file would keep other programs from the reserve until the node gives it up. One that goes on writing then takes that room at once, and the state is the same. Every node would pay 1 to 5 GiB for it.
+- Dropping whole files frees room with no write, but a row's file has other live rows.
+
+A deletion that is acknowledged must be durable, and that takes room on a majority. No design can promise it on disks that others may fill.
+
 **Cost.** Locks cannot be told apart, so a transaction that locks a row and then puts it now fails at its commit between a half and a third too, as it does above a half. Open transactions have less room to themselves.
 
 **Why the tests missed it.** They expected the refusal. The simulator's disks now fill to three levels.

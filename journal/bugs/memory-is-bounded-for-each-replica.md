@@ -1,11 +1,15 @@
-# A slow or hung disk takes a node past the manual's sum of memory
+# A slow or hung disk took a node past the manual's sum of memory
 
-**Open. Found by** an independent tester (a model), on real processes of 0.5.0.
+**Found by** an independent tester (a model), on real processes of 0.5.0.
 
 With `--memory-mib 512` the sum is 1,488 MiB. A follower with 24 shards, whose disk wrote 15 MiB/s under a load of 20, reached 4,173 MiB. One whose disk hung reached 2,118 MiB. 0.4.1 does the same.
 
-**Cause.** Only read. The bounds on the log in memory and on sealed memtables are for each replica, and none is for the node (`node/src/raft/receive.rs`, `exec/serve.rs` and `exec/state.rs`).
+**Cause.** The bounds on the log in memory and on sealed memtables were for each replica, and none was for the node. Nor were those for a snapshot's rows, or for the cache of applied entries.
+Also, a flushed memtable was freed by its store's flusher, behind every flush that waited. So on a slow disk it stayed, and no bound counted it.
 
-**A possible fix.** One budget for all of a node's unsynced entries, unapplied entries and memtables, taken from `--memory-mib`.
+**Fix.** [One budget](../one-memory-budget.md) for the node. Flushed memtables are freed by a thread that never waits for the disk.
 
-**Test.** `a_node_whose_disk_hangs_keeps_no_more_log_in_memory_for_having_more_shards`. It shows the log's part only.
+**Why the tests missed it.** They bounded one replica's log, and no seed came near a bound of 256 MiB. A twelfth of the small seeds now have a budget of 256 KiB.
+
+**Tests.** `a_node_whose_disk_hangs_keeps_no_more_log_in_memory_for_having_more_shards`, `a_follower_whose_store_has_used_up_the_budget_stops_applying_until_it_has_flushed`,
+`writes_beyond_one_memtable_count_as_overflow_until_they_are_flushed`, and those of `node/src/budget.rs`.

@@ -241,4 +241,7 @@ pub trait Store: Rows + Holes + Send {
     /// The bytes of writes that wait for the disk beyond the usual. The node begins to refuse new work at
     /// 32 MiB, and stops applying above 128 MiB.
     fn backlog(&self) -> usize;
+
+    /// The memory that its unflushed writes take beyond one full memtable. It shrinks to nothing if no more are made.
+    fn overflow(&self) -> usize;
 }

@@ -40,7 +40,7 @@ impl Io {
         let gives_way = self.answering.comes_first
             && raft.group != META
             && raft.leader().is_some_and(|leader| leader != self.id)
-            && raft.log().cached_bytes() < self.tuning.max_cached_bytes / 2;
+            && raft.holding.may_put_off_applying();
         match (gives_way, self.answering.has_input) {
             (false, _) => APPLY_BYTES,
             (true, false) => BETWEEN_ANSWERS,

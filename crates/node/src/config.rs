@@ -29,10 +29,10 @@ pub struct Tuning {
     pub log_for_store: u64,
     /// A node's shards then keep no more than about this many entries in all.
     pub retained_entries: u64,
-    /// How much applied log a replica keeps in memory.
+    /// How much applied log a replica keeps in memory, at most.
     pub cached_bytes: usize,
-    /// A follower whose disk or store has stopped takes no more entries than this into memory.
-    pub max_cached_bytes: usize,
+    /// For all the node's log in memory, and the writes that overflow its memtables.
+    pub budget_bytes: usize,
     /// A round serves no more calls than this as they come. The others go through the queue, of whose
     /// ranks it takes no more unless the driver has time.
     pub calls_in_order: usize,
@@ -65,7 +65,7 @@ impl Default for Tuning {
             log_for_store: 2,
             retained_entries: 1 << 20,
             cached_bytes: 1 << 20,
-            max_cached_bytes: 256 << 20,
+            budget_bytes: 256 << 20,
             calls_in_order: usize::MAX,
             lock_table: TableTuning::default(),
             snapshot_chunk_bytes: 128 << 10,

@@ -71,6 +71,8 @@ impl Node {
         let mut reactors: Vec<_> = (0..config.reactors).map(empty).collect();
         let shared = (reactors[0].io.stored.clone(), reactors[0].io.consents.clone());
         reactors.iter_mut().for_each(|reactor| (reactor.io.stored, reactor.io.consents) = shared.clone());
+        let budget = reactors[0].io.budget.clone();
+        reactors.iter_mut().for_each(|reactor| reactor.io.budget = budget.clone());
         let heirs = reactors[0].io.unvetted_heirs.clone();
         reactors.iter_mut().for_each(|reactor| reactor.io.unvetted_heirs = heirs.clone());
         let stores = reactors[0].io.stores.clone();
@@ -112,6 +114,7 @@ impl Node {
             lead_zones: Default::default(),
             throttle,
             reservations: super::reservations::Reservations::new(),
+            budget: super::budget::Budget::new(config.tuning.budget_bytes),
             tuning: config.tuning,
             disk,
             wal: Wal::new(),

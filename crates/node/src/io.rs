@@ -52,6 +52,7 @@ pub(super) struct Io {
     /// Of the disk, as of the last tick.
     pub room: FreeSpace,
     pub wal: Wal,
+    pub budget: Arc<super::budget::Budget>,
     pub transport: Transport,
     pub throttle: Throttle,
     pub reservations: Reservations,

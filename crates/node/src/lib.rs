@@ -8,6 +8,7 @@
 //! |---|---|
 //! | [`raft`] | A replica's log, term and vote; elections, leader transfer, ReadIndex and recovery |
 //! | [`exec`] | A replica's machine, store and lease clock; a leader's answers |
+//! | [`budget`] | The memory for the log and the writes that wait for the disk |
 //! | [`health`] | How well the node is, and who should lead next |
 //! | [`inbound`] | The calls that wait for a leader: their order, and how long they wait |
 //! | [`relay`] | Clients' calls on their way through a follower |
@@ -23,6 +24,7 @@
 mod abandon;
 mod admission;
 mod answering;
+mod budget;
 mod calls;
 mod carried;
 mod config;

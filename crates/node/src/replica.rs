@@ -162,6 +162,8 @@ impl Replica {
         self.raft.persist(io);
         self.react(io);
         self.exec.apply(io, &mut self.raft);
+        let overflow = self.exec.opened().map_or(0, |state| state.store.overflow());
+        self.raft.holding.set_store(overflow + self.receiver.overflow());
         if !self.mender.sets_store_aside(io, &self.raft, &mut self.exec, &self.receiver)
             && let Some(snapshot) = self.receiver.finish(io, &mut self.raft)
         {

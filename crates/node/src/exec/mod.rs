@@ -44,6 +44,17 @@ const CATCH_UP_FACTOR: u64 = 32;
 
 /// A low disk keeps the log for absent peers while that is this fraction of what is free. A snapshot would take more room.
 const LOG_SHARE: u64 = 16;
+/// And while that of all its shards is this fraction.
+const ALL_LOGS_SHARE: u64 = 4;
+
+fn stored_shards(io: &Io) -> u64 {
+    io.stored.lock().unwrap().iter().filter(|&&group| group != META).count().max(1) as u64
+}
+
+/// The most log that a replica keeps for an absent peer on a low disk.
+pub(super) fn log_on_low_disk(io: &Io) -> u64 {
+    io.disk.free_bytes() / LOG_SHARE.max(ALL_LOGS_SHARE * stored_shards(io))
+}
 
 /// The checkpoint from which any replica keeps log for a peer that lacks it. A follower may be the leader by the time that one is back.
 ///
@@ -52,13 +63,13 @@ fn kept_for_absent(io: &Io, state: &State) -> u64 {
     let least = io.tuning.retained_bytes;
     match io.room {
         FreeSpace::Ample => {
-            let shards = io.stored.lock().unwrap().iter().filter(|&&group| group != META).count().max(1) as u64;
+            let shards = stored_shards(io);
             let worth = state.store.scrub().total_bytes.saturating_mul(io.tuning.log_for_store);
             let room = least.saturating_mul(CATCH_UP_FACTOR).min(2 * (io.disk.free_bytes() / LOG_SHARE)) / shards;
             let indexed = state.checkpoint_before(state.applied().saturating_sub(io.tuning.retained_entries / shards));
             state.behind_by(worth.min(room)).max(indexed).min(state.behind_by(least))
         }
-        FreeSpace::Low if least <= io.disk.free_bytes() / LOG_SHARE => state.behind_by(least),
+        FreeSpace::Low if least <= log_on_low_disk(io) => state.behind_by(least),
         _ => state.checkpointed(),
     }
 }
@@ -114,6 +125,7 @@ impl Executor {
             applied,
             has_only_committed_rows,
             progress_at,
+            is_backlogged: self.state.as_ref().is_ok_and(|it| it.backlog() > OVERLOAD_BYTES),
             starting: self.is_starting(),
             is_out_of_room: self.disks.is_excused,
             ..Execution::default()
@@ -269,7 +281,7 @@ impl Executor {
             }
         }
         let next = state.applied() + 1;
-        if next > committed || state.is_full() {
+        if next > committed || state.is_full(raft) {
             return Ok(());
         }
         let limit = io.apply_bytes(raft);

@@ -100,18 +100,19 @@ impl Executor {
     }
 
     fn cause_of_shed(&self, io: &Io, raft: &Consensus) -> Overload {
-        let causes = [Overload::Log, Overload::Replication, Overload::Store, Overload::Majority];
+        let causes = [Overload::Log, Overload::Replication, Overload::Store, Overload::Majority, Overload::Store];
         let full = self.backlogs(io, raft).into_iter().zip(causes).find(|((level, limit), _)| level > limit);
         full.map(|(_, cause)| cause).or(io.admission.cause()).unwrap_or(Overload::FullQueue)
     }
 
     /// Each with its limit.
-    fn backlogs(&self, io: &Io, raft: &Consensus) -> [(usize, usize); 4] {
+    fn backlogs(&self, io: &Io, raft: &Consensus) -> [(usize, usize); 5] {
         [
             (io.wal.unsynced_bytes(), 2 * OVERLOAD_BYTES),
             (raft.log().cached_bytes().saturating_sub(io.tuning.cached_bytes), OVERLOAD_BYTES),
             (self.state.as_ref().map_or(0, State::backlog), OVERLOAD_BYTES),
             (self.leader.as_ref().map_or(0, |leader| leader.answers.count()), OVERLOAD_ANSWERS),
+            raft.holding.backlog(),
         ]
     }
 

@@ -18,7 +18,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-/// A replica stops applying while its store has this much to write.
+/// A replica stops applying while its store has this much to write or to compact, however much memory the node has.
 const MAX_BACKLOG: usize = 128 << 20;
 
 /// A store has stalled once a backlog for which work is refused has not shrunk for this long. A flush takes less.
@@ -200,7 +200,7 @@ impl State {
             self.relieved_at = io.now;
         }
         let is_flushing = io.now < self.relieved_at + FLUSH_TIMEOUT;
-        if !self.is_full() && is_flushing && (visible >= self.written || visible > self.progress.0) {
+        if !self.is_full(raft) && is_flushing && (visible >= self.written || visible > self.progress.0) {
             self.progress = (visible, io.now);
         }
         self.store.set_behind(!raft.is_current(io.now));
@@ -298,8 +298,8 @@ impl State {
     }
 
     /// Whether to stop applying.
-    pub fn is_full(&self) -> bool {
-        self.backlog > MAX_BACKLOG
+    pub fn is_full(&self, raft: &Consensus) -> bool {
+        self.backlog > MAX_BACKLOG || raft.holding.stops_store(self.store.overflow())
     }
 
     /// The log has been trimmed up to `index`.

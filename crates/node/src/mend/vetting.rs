@@ -4,15 +4,15 @@
 //!
 //! Two replicas may have lost the same row without knowing it. Once no log reaches the third, its store can give only what has
 //! not changed since. So trimming past a peer waits for a scrub, as a move does. Any hole that it finds then
-//! [keeps the log](super::kept_log).
+//! [keeps the log](super::kept_log). A low disk waits only for as long as it has room.
 //!
 //! A peer that has missed a split reaches the child only through the parent's log. So that waits for the child's replica too,
 //! and so does the peer's removal from the parent.
 
-use crate::exec::State;
+use crate::exec::{State, log_on_low_disk};
 use crate::io::Io;
 use crate::raft::Consensus;
-use leasehold_proto::{GroupId, META, NodeId};
+use leasehold_proto::{FreeSpace, GroupId, META, NodeId};
 
 #[derive(Default)]
 pub struct Vetting {
@@ -32,7 +32,9 @@ impl Vetting {
             return true;
         }
         self.scrub_once(state, shared);
-        !(awaits_heirs(io, raft.group) || self.is_scrubbing)
+        let lacks_room =
+            || io.room != FreeSpace::Ample && state.behind_by(log_on_low_disk(io)) > raft.log().base().index;
+        !(awaits_heirs(io, raft.group) || self.is_scrubbing) || lacks_room()
     }
 
     /// For a leader: whether this member may leave, after which no log reaches it.

@@ -42,6 +42,7 @@ pub(super) use log::{Log, size};
 pub(super) use logged_boot::LoggedBoot;
 pub(super) use receipt::Receipt;
 
+use super::budget::Holding;
 use super::io::Io;
 use super::record::{Members, RecoveryState, ReplicaRecord};
 use super::transport::message::Body;
@@ -94,6 +95,8 @@ pub(super) struct Execution {
     pub has_only_committed_rows: bool,
     /// When the store last made progress, or had nothing to do.
     pub progress_at: u64,
+    /// It would refuse work if it led, because its store is behind.
+    pub is_backlogged: bool,
     /// It leads, and has yet to serve.
     pub starting: bool,
     pub sending_snapshot: bool,
@@ -117,6 +120,7 @@ pub(super) struct Outgoing {
 pub(super) struct Consensus {
     pub group: GroupId,
     pub execution: Execution,
+    pub holding: Holding,
     pub actions: VecDeque<Action>,
     pub outbox: Vec<Outgoing>,
     raft: Raft<Log>,
@@ -175,6 +179,7 @@ impl Consensus {
         let mut consensus = Consensus {
             group,
             execution: Execution::default(),
+            holding: Holding::new(io.budget.clone()),
             actions: VecDeque::new(),
             outbox: Vec::new(),
             raft: start_raft(io, log, (term, vote), &members),
@@ -417,12 +422,25 @@ impl Consensus {
 
     /// Shrinks the cache of entries. It keeps those that are not durable, and as many as it may of those not yet applied.
     pub fn evict(&mut self, io: &Io, applied: u64) {
-        let persisted = self.persisted();
-        self.raft.mut_store().evict(applied.min(persisted), io.tuning.cached_bytes);
+        let (persisted, cache_bytes) = (self.persisted(), self.cache_bytes(io));
+        self.raft.mut_store().evict(applied.min(persisted), cache_bytes);
+        self.count_log(io);
         // Only a further entry can commit these or replace them, so they must leave room for one.
-        if applied >= self.committed() {
-            self.raft.mut_store().evict(persisted, io.tuning.max_cached_bytes);
+        if applied >= self.committed() && self.holding.has_too_much_log() {
+            self.raft.mut_store().evict(persisted, cache_bytes);
+            self.count_log(io);
         }
+    }
+
+    fn cache_bytes(&self, io: &Io) -> usize {
+        io.tuning.cached_bytes.min(self.holding.cache_bytes())
+    }
+
+    /// Tells the node's budget what waits here, with the entries that have come in this round.
+    fn count_log(&mut self, io: &Io) {
+        let fresh: usize = self.raft.raft_log.unstable_entries().iter().map(|entry| entry.data.len()).sum();
+        let bytes = (self.log().cached_bytes() + fresh).saturating_sub(self.cache_bytes(io));
+        self.holding.set_log(self.is_leader(), bytes);
     }
 
     /// Drops the entries up to `base`.

@@ -95,7 +95,7 @@ impl Consensus {
                 let ack = HeartbeatAck {
                     round,
                     leaving: io.leaving,
-                    fit: self.is_fit(io),
+                    fit: self.is_fit(io) && !self.execution.is_backlogged && !self.holding.is_too_large_to_lead(),
                     votes: self.is_ready_to_vote(io),
                     sickness,
                     penalty,
@@ -132,7 +132,7 @@ impl Consensus {
             && ends().zip(ends().skip(1)).all(|(a, b)| b.index == a.index + 1 && b.term >= a.term)
             && entries.iter().all(|entry| entry.data.first() <= Some(&io.disk.format()))
             && entries.iter().all(|entry| !entry.members || members::of_entry(entry).is_some());
-        if !well_formed || self.log().cached_bytes() > io.tuning.max_cached_bytes {
+        if !well_formed || !self.holding.takes_entries() {
             return;
         }
         // A disk that an operator gave up on may come back, with rows from commits that the group has lost. Of an entry that
@@ -154,6 +154,7 @@ impl Consensus {
         let message =
             Message { from, term, index: prev.index, log_term: prev.term, commit, entries, ..Default::default() };
         self.step(io, MessageType::MsgAppend, message);
+        self.count_log(io);
     }
 
     /// The replica keeps its log and its vote, and asks for a snapshot.

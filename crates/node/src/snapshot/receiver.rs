@@ -65,6 +65,15 @@ impl Receiver {
         self.receiving.as_ref().map(|it| (it.transfer, it.number))
     }
 
+    /// The bytes of rows that wait for the disk.
+    pub fn overflow(&self) -> usize {
+        if let Some(Receiving { stage: Stage::Copying { store, .. }, .. }) = &self.receiving {
+            store.overflow()
+        } else {
+            0
+        }
+    }
+
     /// Whether all of a snapshot has arrived, and some rows cannot be read in it.
     pub fn has_holes(&self) -> bool {
         matches!(&self.receiving, Some(Receiving { stage: Stage::Syncing(state), .. }) if !state.store.holes().is_empty())
@@ -81,7 +90,7 @@ impl Receiver {
     ) {
         let is_known = self.receiving.as_ref().is_some_and(|receiving| receiving.transfer == transfer);
         let ack = match chunk {
-            _ if is_known => self.take_chunk(io, number, chunk),
+            _ if is_known => self.take_chunk(io, raft, number, chunk),
             Chunk::Begin { at, members, .. } if number == 0 => {
                 self.begin(io, raft, (from, transfer), at, members).map(Some)
             }
@@ -122,12 +131,21 @@ impl Receiver {
     }
 
     /// Takes only the next chunk, and only while the store keeps up. The sender repeats the others.
-    fn take_chunk(&mut self, io: &mut Io, number: u64, chunk: Chunk) -> Result<Option<ChunkAck>, StoreError> {
+    fn take_chunk(
+        &mut self,
+        io: &mut Io,
+        raft: &Consensus,
+        number: u64,
+        chunk: Chunk,
+    ) -> Result<Option<ChunkAck>, StoreError> {
         let receiving = self.receiving.as_mut().expect("the transfer is known");
         receiving.heard_at = io.now;
         let Stage::Copying { store, checkpoint } = &mut receiving.stage else { return Ok(None) };
         store.checkpointed()?;
-        if number != receiving.number + 1 || store.backlog() > OVERLOAD_BYTES {
+        if number != receiving.number + 1
+            || store.backlog() > OVERLOAD_BYTES
+            || raft.holding.stops_store(store.overflow())
+        {
             return Ok(Some(ChunkAck::Next));
         }
         receiving.number = number;

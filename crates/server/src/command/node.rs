@@ -253,6 +253,7 @@ fn config(args: &Args, address: &str, cluster: Expected, reactors: usize) -> Con
         checkpoint_bytes: args.checkpoint_kib << 10,
         retained_bytes: args.checkpoint_kib << 11,
         lock_table: TableTuning { budget: LockBudget::of((args.memory_mib << 20) as usize), ..TableTuning::default() },
+        budget_bytes: ((args.memory_mib << 20) as usize / 4).max(128 << 20),
         shuffles_coordinators: args.shuffle_coordinators,
         wall_clock: Some(time_of_day),
         ..Tuning::default()

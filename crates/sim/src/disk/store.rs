@@ -325,12 +325,16 @@ impl Store for MemoryStore {
     }
 
     fn backlog(&self) -> usize {
+        let is_backlogged = self.disk.medium().backlogged == Some(self.id.group);
+        self.overflow() + if is_backlogged { 1 << 30 } else { 0 }
+    }
+
+    fn overflow(&self) -> usize {
         let bytes = |(.., job): &(Micros, u64, Job)| match job {
             Job::Write(puts) => puts.iter().map(|put| put.key.len() + put.value.len()).sum(),
             _ => 0,
         };
-        let is_backlogged = self.disk.medium().backlogged == Some(self.id.group);
-        let unflushed = if is_backlogged { 1 << 30 } else { self.disk.medium().unflushed_bytes };
+        let unflushed = self.disk.medium().unflushed_bytes;
         unflushed + self.with(|files, _| files.open.jobs.iter().map(bytes).sum::<usize>())
     }
 }

@@ -300,6 +300,9 @@ impl Mix {
         tuning.lock_table.step_bytes = tuning.snapshot_chunk_bytes;
         // These go together only so that no seed needs another draw.
         tuning.calls_in_order = [0, 2, usize::MAX][tuning.cached_bytes.min(1_000) / 500];
+        if (tuning.cached_bytes, tuning.retained_bytes) == (0, 500) {
+            tuning.budget_bytes = 256 << 10;
+        }
         // History is collected only after some seconds of peace, so some runs are long and sparse.
         let stretch = pick(rng, &[1, 1, 1, 1, 1, 1, 1, 3]);
         let setup = Setup {

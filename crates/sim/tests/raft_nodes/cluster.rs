@@ -44,6 +44,11 @@ pub struct Cluster {
     calls: u64,
 }
 
+/// The budget that gives a node's followers this much room.
+pub fn budget_for_followers(bytes: usize) -> usize {
+    bytes * 8 / 3
+}
+
 impl Cluster {
     /// Three nodes with one shard, serving.
     pub fn new(seed: u64) -> Cluster {

@@ -1,8 +1,8 @@
 //! A shard with a working majority serves, whatever its disks have been through.
 
-use crate::cluster::{Cluster, SHARD};
+use crate::cluster::{Cluster, SHARD, budget_for_followers};
 use leasehold_node::Tuning;
-use leasehold_proto::{Command, META, NodeId, Response};
+use leasehold_proto::{Command, FreeSpace, META, NodeId, Request, Response};
 
 /// Node 1 leads.
 fn tuned(seed: u64, change: impl FnOnce(&mut Tuning)) -> Cluster {
@@ -22,7 +22,7 @@ fn agree(cluster: &mut Cluster, nodes: &[NodeId]) -> bool {
 
 /// Node 1 logs far more than a follower takes into memory, and hears nothing of it.
 fn with_long_tail(followers_hear: bool) -> Cluster {
-    let mut cluster = tuned(1, |tuning| tuning.max_cached_bytes = 10_000);
+    let mut cluster = tuned(1, |tuning| tuning.budget_bytes = budget_for_followers(10_000));
     assert!(cluster.put(1, "seat"));
     cluster.cuts.extend([(2, 1), (3, 1)].into_iter().chain([(1, 2), (1, 3)].into_iter().filter(|_| !followers_hear)));
     for row in 0..30 {
@@ -51,11 +51,90 @@ fn a_long_tail_that_is_not_committed_leaves_room_for_the_entry_that_replaces_it(
 
 #[test]
 fn a_follower_whose_log_has_stalled_takes_a_bounded_amount() {
-    let mut cluster = tuned(2, |tuning| tuning.max_cached_bytes = 10_000);
+    let mut cluster = tuned(2, |tuning| tuning.budget_bytes = budget_for_followers(10_000));
     cluster.host(3).log_stalled = true;
     let before = cluster.replica(3, SHARD).unwrap().last_index;
     (0..100).for_each(|row| assert!(cluster.put(1, &format!("{row:01000}"))));
     assert!(cluster.replica(3, SHARD).unwrap().last_index < before + 20);
+}
+
+/// All shards together get the same number of commits.
+#[test]
+fn a_node_whose_disk_hangs_keeps_no_more_log_in_memory_for_having_more_shards() {
+    let [one, six] = [1, 6].map(|shards| {
+        let mut cluster = Cluster::unborn(1, 3, |tuning| tuning.budget_bytes = budget_for_followers(20_000))
+            .founded(1, shards, 600_000);
+        cluster.pass(1_000);
+        let logged =
+            |cluster: &Cluster, id| (0..shards).map(|it| cluster.replica(id, it).unwrap().last_index).sum::<u64>();
+        cluster.host(3).log_stalled = true;
+        cluster.pass(1_000);
+        let before = logged(&cluster, 3);
+        for row in 0..1_200 {
+            let key = format!("row/{row}");
+            let (shard, Request::Commit(mut commit)) =
+                (cluster.node(1).map().unwrap().shard_of(key.as_bytes()), cluster.writing(&key))
+            else {
+                unreachable!()
+            };
+            commit.txn.primary = shard;
+            cluster.send(1, shard, Request::Commit(commit));
+            cluster.step();
+        }
+        assert!(logged(&cluster, 1) > before + 500, "{} {before}", logged(&cluster, 1));
+        let taken = logged(&cluster, 3) - before;
+        cluster.host(3).log_stalled = false;
+        cluster.wait_for(5_000, |cluster| logged(cluster, 3) == logged(cluster, 1));
+        taken
+    });
+    assert!((50..200).contains(&one), "{one}");
+    assert!(six < 2 * one, "its memory grows with its shards: {six} entries for {one}");
+}
+
+#[test]
+fn a_follower_whose_store_has_used_up_the_budget_stops_applying_until_it_has_flushed() {
+    let mut cluster = tuned(2, |tuning| tuning.budget_bytes = budget_for_followers(20_000));
+    cluster.host(3).disk.medium().unflushed_bytes = 6_000;
+    cluster.pass(100);
+    let before = cluster.replica(3, SHARD).unwrap();
+    (0..100).for_each(|row| assert!(cluster.put(1, &format!("{row:01000}"))));
+    let after = cluster.replica(3, SHARD).unwrap();
+    assert!(after.applied == before.applied && (1..20).contains(&(after.last_index - before.last_index)), "{after:?}");
+    cluster.host(3).disk.medium().unflushed_bytes = 0;
+    cluster.wait_for(2_000, |cluster| agree(cluster, &[1, 2, 3]));
+}
+
+#[test]
+fn a_node_that_returns_leads_only_once_its_store_has_worked_off_its_backlog() {
+    let mut cluster = tuned(4, |_| ());
+    cluster.kill(1);
+    cluster.pass(2_000);
+    cluster.start(1);
+    for mib in [40, 36].into_iter().cycle().take(40) {
+        cluster.host(1).disk.medium().unflushed_bytes = mib << 20;
+        cluster.pass(500);
+        assert_ne!(cluster.leader(SHARD), Some(1));
+    }
+    cluster.host(1).disk.medium().unflushed_bytes = 0;
+    cluster.wait_for(15_000, |cluster| cluster.leader(SHARD) == Some(1));
+}
+
+#[test]
+fn a_low_disk_keeps_the_log_of_a_dead_peer_during_a_slow_scrub_only_while_it_has_room() {
+    let kept = |is_slow, free_bytes| {
+        let mut cluster = Cluster::new(1);
+        cluster.kill(3);
+        cluster.pass(1_000);
+        let leader = cluster.leader(SHARD).unwrap();
+        cluster.host(leader).disk.medium().filled.push(FreeSpace::Low);
+        cluster.host(leader).disk.medium().free_bytes = free_bytes;
+        cluster.host(leader).disk.medium().scrubs_stalled = is_slow;
+        assert!((0..1_000).all(|row| cluster.put(leader, &format!("row/{row}"))));
+        cluster.replica(leader, SHARD).map(|it| it.last_index - it.first_index).unwrap()
+    };
+    let [quick, slow, with_room] = [kept(false, 1 << 30), kept(true, 200_000), kept(true, 1 << 30)];
+    assert!(quick < 300 && with_room > 1_000, "{quick} {with_room}");
+    assert!(slow < 300, "the log grows, to {slow} entries");
 }
 
 #[test]

@@ -84,6 +84,11 @@ impl FlushPlan {
         is_cheap && (is_stale || self.memtable_bytes >= self.limit() / 16 * 15)
     }
 
+    /// With so much in sealed memtables. Without any it is zero, even if the stores' share has just shrunk.
+    pub fn overflow(&self, sealed: usize) -> usize {
+        (sealed + self.memtable_bytes).saturating_sub(self.gauges.memtable_bytes.load(Relaxed)).min(sealed)
+    }
+
     fn limit(&self) -> usize {
         self.gauges.memtable_bytes.load(Relaxed) * self.percent / 100
     }

@@ -59,7 +59,7 @@ impl Shared {
         scheduler
     }
 
-    /// A quarter of the memory is for the memtables that take writes, and as much for those being flushed.
+    /// A quarter of the memory is for one memtable in each store. What overflows that is in the node's budget.
     pub fn share_memory(&self) {
         let share = self.options.memory_bytes / 4 / self.schedulers.lock().unwrap().len().max(1);
         self.gauges.memtable_bytes.store(share.max(MIN_MEMTABLE_BYTES).min(self.options.memtable_bytes), Relaxed);

@@ -579,6 +579,12 @@ impl Store for TableStore {
         let crowding = self.scheduler.runs.load(SeqCst).saturating_sub(MAX_RUNS) * RUN_BYTES;
         sealed + crowding + self.scheduler.ingesting.load(SeqCst)
     }
+
+    fn overflow(&self) -> usize {
+        self.free_flushed();
+        let sealed: usize = self.sealed_bytes.borrow().iter().sum();
+        self.plan.overflow(sealed) + self.scheduler.ingesting.load(SeqCst)
+    }
 }
 
 impl Drop for TableStore {

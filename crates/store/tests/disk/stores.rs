@@ -9,6 +9,22 @@ use leasehold_store::{DataFolder, Options};
 use rand::prelude::*;
 
 #[test]
+fn writes_beyond_one_memtable_count_as_overflow_until_they_are_flushed() {
+    let root = tempfile::tempdir().unwrap();
+    let mut node = Node::open(root.path());
+    let (mut store, _) = node.open_store().unwrap();
+    let row = |row: u64| Put { space: Space::Rows, key: row.to_string().into(), value: value(false, 1, &[0; 1_000]) };
+    // No flush begins before the log has its writes.
+    store.set_logged(LogEnd { term: 1, index: 0 });
+    store.write(1, vec![row(0)]);
+    assert_eq!(store.overflow(), 0);
+    store.write(2, (1..200).map(row).collect());
+    assert!((180_000..220_000).contains(&store.overflow()), "{}", store.overflow());
+    store.set_logged(LogEnd { term: 1, index: 2 });
+    eventually("they are flushed", || store.overflow() == 0);
+}
+
+#[test]
 fn no_write_reaches_the_disk_before_its_entry_is_logged() {
     let end = |index| LogEnd { term: 2, index };
     let root = tempfile::tempdir().unwrap();

@@ -42,7 +42,7 @@ fn a_quiet_group_does_not_keep_the_log_from_levelling_off() {
     }
     // 20 MB went in. What stays is the spares, and the segments kept for reuse.
     eventually("the log has shrunk", || {
-        node.write(Vec::new());
+        node.write(vec![Change::Append(3, vec![entry(1, 1_000)])]);
         node.sync().unwrap();
         bytes_in(&root.path().join("data/log")) < 4 << 20
     });
