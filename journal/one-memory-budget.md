@@ -26,6 +26,8 @@ So followers have their own account, and all of that is freed by the local disk:
 The flush of a split's parent waits for its child. So stores may take only half of the followers' room, and replicas above their share only seven eighths. The rest always serves the others.
 That also keeps a large commit's flush from stopping appends, for which commits and handoffs wait.
 
+The first build let all of the followers' overflow count against their entries. Two deposed leaders with stalled flushes then took none, and the third replica could not serve: `a_leader_whose_store_shows_its_writes_but_cannot_flush_them_gives_way` failed. Overflow beyond that half now comes out of the leaders' room.
+
 ## What stays for each replica
 
 New work is still refused at 32 MiB of a shard's own backlog, and a store stops at 128 MiB. Those bound a queue's delay and the debt of compaction, which should not grow with the node's memory.

@@ -6,4 +6,4 @@
 
 **Fix.** A follower tells its leader that it is fit only if it would not refuse work, for its backlog or for [the node's budget](../one-memory-budget.md). It stands for election as before, so no failover is later.
 
-**Test.** `a_node_that_returns_leads_only_once_its_store_has_worked_off_its_backlog`.
+**Test.** `a_follower_is_not_handed_the_lead_while_its_backlog_would_make_it_refuse_work`.

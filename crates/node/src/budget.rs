@@ -41,12 +41,15 @@ impl Budget {
     /// What they use, and their room.
     fn of_leaders(&self) -> (usize, usize) {
         let (eighth, [leaders, logs, stores]) = (self.bytes / 8, self.used.each_ref().map(|it| it.load(Relaxed)));
-        (leaders, 7 * eighth - (logs + stores).min(3 * eighth))
+        (leaders, (7 * eighth).saturating_sub(logs + stores).max(eighth))
     }
 
+    /// A leader that is deposed may bring far more overflow than stores have room for. That keeps no entry out.
     fn of_followers(&self) -> (usize, usize) {
         let (eighth, [leaders, logs, stores]) = (self.bytes / 8, self.used.each_ref().map(|it| it.load(Relaxed)));
-        (logs + stores, (7 * eighth).saturating_sub(leaders).clamp(eighth / 2, 3 * eighth))
+        let others = leaders + stores.saturating_sub(3 * eighth / 2);
+        let room = (7 * eighth).saturating_sub(others).clamp(eighth / 2, 3 * eighth);
+        (logs + stores.min(room / 2), room)
     }
 }
 
@@ -172,10 +175,7 @@ mod tests {
     fn neither_leaders_nor_a_follower_that_is_stuck_keep_the_other_followers_from_their_entries() {
         let mut all = replicas(3);
         all[0].set_log(true, 2 * BYTES);
-        while !all[1].stops_store(all[1].store) {
-            let overflow = all[1].store + (64 << 10);
-            all[1].set_store(overflow);
-        }
+        all[1].set_store(BYTES);
         fill(&mut all[1..2], 256 << 10);
         assert!(!all[1].takes_entries() && all[2].takes_entries() && !all[2].stops_store(0));
     }

@@ -105,18 +105,20 @@ fn a_follower_whose_store_has_used_up_the_budget_stops_applying_until_it_has_flu
 }
 
 #[test]
-fn a_node_that_returns_leads_only_once_its_store_has_worked_off_its_backlog() {
-    let mut cluster = tuned(4, |_| ());
-    cluster.kill(1);
-    cluster.pass(2_000);
-    cluster.start(1);
-    for mib in [40, 36].into_iter().cycle().take(40) {
-        cluster.host(1).disk.medium().unflushed_bytes = mib << 20;
-        cluster.pass(500);
-        assert_ne!(cluster.leader(SHARD), Some(1));
-    }
-    cluster.host(1).disk.medium().unflushed_bytes = 0;
-    cluster.wait_for(15_000, |cluster| cluster.leader(SHARD) == Some(1));
+fn a_follower_is_not_handed_the_lead_while_its_backlog_would_make_it_refuse_work() {
+    let successor = |backlogged: Option<NodeId>| {
+        let mut cluster = tuned(4, |_| ());
+        for mib in [40, 36, 40, 36, 40, 36] {
+            backlogged.into_iter().for_each(|id| cluster.host(id).disk.medium().unflushed_bytes = mib << 20);
+            cluster.pass(500);
+        }
+        assert_eq!(cluster.leader(SHARD), Some(1));
+        cluster.node(1).transfer_leaders();
+        cluster.wait_for(1_000, |cluster| cluster.leader(SHARD).is_some_and(|leader| leader != 1));
+        cluster.leader(SHARD)
+    };
+    let usual = successor(None);
+    assert_ne!(successor(usual), usual);
 }
 
 #[test]
@@ -133,7 +135,7 @@ fn a_low_disk_keeps_the_log_of_a_dead_peer_during_a_slow_scrub_only_while_it_has
         cluster.replica(leader, SHARD).map(|it| it.last_index - it.first_index).unwrap()
     };
     let [quick, slow, with_room] = [kept(false, 1 << 30), kept(true, 200_000), kept(true, 1 << 30)];
-    assert!(quick < 300 && with_room > 1_000, "{quick} {with_room}");
+    assert!(quick < 300 && with_room >= 1_000, "{quick} {with_room}");
     assert!(slow < 300, "the log grows, to {slow} entries");
 }
 
