@@ -1,7 +1,8 @@
 //! What a replica asks the meta group, which is the witness of its receipts, and the answers.
 
 use crate::incarnation::{Incarnation, Known};
-use leasehold_proto::{GroupId, NodeId};
+use leasehold_proto::format::{self, New};
+use leasehold_proto::{Errand, GroupId, META, NodeId, Request};
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -38,6 +39,17 @@ pub struct Question {
     pub wish: Wish,
 }
 
+impl Question {
+    /// A cancellation, for a client to carry across a cut.
+    pub fn errand(&self) -> Errand {
+        Errand::new(self.group, META, Request::CancelBond(New(format::encode(self).into())))
+    }
+
+    pub fn carried(bytes: &[u8]) -> Option<Question> {
+        format::decode(bytes).ok().filter(|it: &Question| it.wish == Wish::Cancel)
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Wish {
     Cancel,
@@ -51,6 +63,17 @@ pub struct Answer {
     pub outcome: Outcome,
     /// All that are logged for the group.
     pub incarnations: Known,
+}
+
+impl Answer {
+    /// The way back of [`Question::errand`].
+    pub fn errand(&self, giver: NodeId) -> Errand {
+        Errand::new(META, self.group, Request::BondCancelled(New(format::encode(&(giver, self)).into())))
+    }
+
+    pub fn carried(bytes: &[u8]) -> Option<(NodeId, Answer)> {
+        format::decode(bytes).ok().filter(|(_, it): &(NodeId, Answer)| it.outcome == Outcome::Cancelled)
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -34,6 +34,7 @@ use consumers::{Bookmarks, Consumers};
 use leasehold_machine::contract::*;
 use leasehold_machine::format::{self, Stored};
 use leasehold_machine::old_map::MapV2;
+use leasehold_machine::receipts::{Answer, Question};
 use leasehold_machine::retention::Retention;
 use leasehold_machine::rows::StoreError;
 use leasehold_machine::write_batch::WriteBatch;
@@ -301,6 +302,19 @@ impl Leader {
         Some(at)
     }
 
+    /// With whom the answer is for. An unsafe recovery waits for every shard's leader, so it must take cancellations meanwhile.
+    fn answer_as_witness(&mut self, cx: &Context, question: Question) -> Option<(NodeId, Answer)> {
+        self.notice_unsafe_recovery(cx);
+        // The asker may know of an unsafe recovery that has given this leader up.
+        if question.epoch > self.map.epoch {
+            return None;
+        }
+        let giver = question.giver;
+        let (answer, updates) = self.witness.answer(question, self.unsafe_recovery.is_some());
+        self.effects.extend(updates.into_iter().map(Effect::Receipts));
+        Some((giver, answer))
+    }
+
     fn issue(&mut self, micros: u64) -> Timestamp {
         let (at, bound) = self.oracle.issue(micros);
         self.effects.extend(bound.map(Effect::Bound));
@@ -445,6 +459,13 @@ impl Machine for Meta {
                 Some(at) => Response::Errand(Errand::new(META, ticket.shard, Request::Stamped(ticket, at))),
                 None => return Ok(()),
             },
+            Request::CancelBond(New(bytes)) => match Question::carried(&bytes) {
+                Some(question) => match leader.answer_as_witness(cx, question) {
+                    Some((giver, answer)) => Response::Errand(answer.errand(giver)),
+                    None => return Ok(()),
+                },
+                None => Response::Invalid("that is no cancellation of a bond".into()),
+            },
             Request::OracleClock => match leader.timestamp(cx) {
                 Some(at) => Response::OracleClock { at, steady_after: leader.oracle.steady_after() },
                 None => return Ok(()),
@@ -559,15 +580,9 @@ impl Machine for Meta {
         Ok(())
     }
 
-    /// An unsafe recovery waits for every shard's leader, so it must take cancellations meanwhile.
-    fn witness(&mut self, cx: &Context, question: leasehold_machine::receipts::Question) -> Result {
+    fn witness(&mut self, cx: &Context, question: Question) -> Result {
         let Some(leader) = &mut self.leader else { return Ok(()) };
-        leader.notice_unsafe_recovery(cx);
-        // Otherwise the asker may know of an unsafe recovery that has given this leader up.
-        if question.epoch <= leader.map.epoch {
-            let giver = question.giver;
-            let (answer, updates) = leader.witness.answer(question, leader.unsafe_recovery.is_some());
-            leader.effects.extend(updates.into_iter().map(Effect::Receipts));
+        if let Some((giver, answer)) = leader.answer_as_witness(cx, question) {
             leader.batch.after_commit.push(Output::Witnessed(giver, Box::new(answer)));
         }
         Ok(())

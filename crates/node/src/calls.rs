@@ -6,6 +6,7 @@ use super::io::{Helpers, Io};
 use super::oracle_client::{FEW_NODES, Waiter};
 use super::transport::message::{Part, Work};
 use leasehold_machine::contract::{Caller, ReplyTo};
+use leasehold_machine::receipts;
 use leasehold_machine::rows::LookedUp;
 use leasehold_proto::*;
 use leasehold_shard::frozen::{Frozen, Settled};
@@ -104,6 +105,13 @@ impl Node {
             }
             Request::Command(_) if group != META => Response::Invalid("that command is for the meta group".into()),
             Request::Probe => Response::Leader { leader: self.leader_of(group), epoch: self.io.map.epoch },
+            Request::BondCancelled(format::New(bytes)) => match receipts::Answer::carried(&bytes) {
+                Some((giver, answer)) => {
+                    self.io.send_for(answer.group, giver, Part::Witnessed(Box::new(answer)));
+                    Response::Done
+                }
+                None => Response::Invalid("that is no cancellation of a bond".into()),
+            },
             // One that is to be relayed goes with the calls. If that fails, the next comes to every replica.
             Request::Heartbeat(beat) if !relay && self.replicas.contains_key(&group) => {
                 self.io.traffic.heartbeats += 1;
@@ -195,6 +203,9 @@ impl Node {
                 }
             }
             (None, Work::Call(from, ..)) => {
+                if let Some(errand) = self.replicas.get_mut(&group).and_then(|it| it.raft.bond_errand(&self.io)) {
+                    self.io.notify(group, from.caller, Notice::Errand(errand));
+                }
                 self.reply(from, group, Response::NotLeader { leader, epoch: self.io.map.epoch });
             }
             (None, _) => {}

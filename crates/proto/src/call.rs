@@ -169,6 +169,10 @@ pub enum Request {
     /// To any node, for its audit trail: the client has refused a call by itself, for this reason. The server answers
     /// [`Response::Forbidden`], and the core never sees it.
     Refused(format::New<8, String>),
+    /// A replica's [`Errand`] to [`META`], whose reply is the errand back. Only nodes look inside.
+    CancelBond(format::New<9, Bytes>),
+    /// To any replica of that shard, which needs no leader: [`Response::Done`].
+    BondCancelled(format::New<9, Bytes>),
     /// To a shard: raises its [`Activity::mark`]. [`Response::Done`].
     #[cfg(feature = "next-format")]
     Mark(format::New<{ format::NEXT }, u64>),

@@ -203,7 +203,7 @@ impl Permissions {
             Request::EndHold(Turn { hold, number: _, floor: _ }) => self.act(*hold, []),
             Request::Sealed(_) => Err(Forbidden("has brought an envelope that this node cannot open".to_owned())),
             // A shard gives its questions to whoever brings answers.
-            Request::Question { .. } | Request::Answer(_) => {
+            Request::Question { .. } | Request::Answer(_) | Request::CancelBond(_) | Request::BondCancelled(_) => {
                 Err(Forbidden("may carry a shard's questions and answers only in an envelope".to_owned()))
             }
             // An old timestamp would do for a new one, and others' reads would miss commits.

@@ -250,6 +250,13 @@ impl Router {
     /// A question or an answer, between two groups that cannot reach each other. The one that asks does so again.
     pub fn carry(&mut self, from: NodeId, to: GroupId, request: Request) {
         if self.has_group(to) {
+            // It may be what a shard lacks to elect a leader.
+            if to != META && self.route(to).state == State::Lost {
+                for node in self.map.replicas(to).to_vec() {
+                    let call = Call::new(self.next_id(), to, request.clone());
+                    self.send(node, Lane::Work, call);
+                }
+            }
             self.open(Owner::Until(self.now + LONG), Target::Leader(to), request);
         } else if self.unrouted.len() < MAX_UNROUTED {
             self.unrouted.push((from, to, request));

@@ -9,7 +9,8 @@
 //!
 //! The leader enters a bond once a voter has been silent for a second, and the follower answers each of its receipts with one
 //! of its own. Either cancels when the third voter speaks, or when it has stopped giving receipts. It asks both the meta group and
-//! the holder, since a receipt's use needs both. So it can go on with the third while either is there.
+//! the holder, since a receipt's use needs both. So it can go on with the third while either is there. If a cut
+//! hides both, a client that is looking for the leader carries the cancellation to the meta group, and the answer back.
 
 use super::{Consensus, LoggedBoot, Outgoing};
 use crate::Event;
@@ -20,7 +21,7 @@ use leasehold_machine::receipts::BondId;
 use leasehold_machine::receipts::{Answer, Outcome, Question, Wish};
 use leasehold_machine::timing::{HEARTBEAT, MS, TICK};
 use leasehold_proto::format::New;
-use leasehold_proto::{META, NodeId};
+use leasehold_proto::{Errand, META, NodeId};
 use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
@@ -48,6 +49,8 @@ pub(super) struct Bonds {
     count: u64,
     /// When it next asks the meta group to cancel it.
     cancel_at: u64,
+    /// When it may next give that to a client.
+    errand_at: u64,
     /// It has not asked yet, so it may give more receipts.
     is_open: bool,
     heard_at: BTreeMap<NodeId, u64>,
@@ -97,12 +100,26 @@ impl Consensus {
 
     pub(super) fn tick_bond(&mut self, io: &mut Io) {
         if let Some(bond) = self.bonds.current.filter(|_| io.now >= self.bonds.cancel_at) {
+            if self.bonds.is_open {
+                self.bonds.errand_at = io.now + LAPSE;
+            }
             (self.bonds.is_open, self.bonds.cancel_at) = (false, io.now + HEARTBEAT);
             self.ask_witness(io, bond.id, io.map.epoch, Wish::Cancel);
             if let Some((holder, _)) = bond.holder {
                 self.send(holder, Body::CancelBond(bond.id));
             }
         }
+    }
+
+    /// For a client to carry, if its cancellation has had no answer and it knows no leader.
+    pub fn bond_errand(&mut self, io: &Io) -> Option<Errand> {
+        let is_due = !self.bonds.is_open && io.now >= self.bonds.errand_at && self.leader().is_none();
+        let bond = self.bonds.current.filter(|_| is_due && io.map.has(9))?;
+        self.bonds.errand_at = io.now + LAPSE;
+        Some(
+            Question { group: self.group, giver: io.id, bond: bond.id, epoch: io.map.epoch, wish: Wish::Cancel }
+                .errand(),
+        )
     }
 
     /// None once it has started without proof, since the receipts may then be in a process that runs on elsewhere.

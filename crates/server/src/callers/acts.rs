@@ -89,7 +89,7 @@ fn of_request(request: &Request) -> Option<Act> {
         Request::Heartbeat(_) | Request::Release(_) | Request::Resolve { .. } | Request::Verify(_) => return None,
         // What one shard has a caller take to another.
         Request::Question { .. } | Request::Answer(_) | Request::Sealed(_) => return None,
-        Request::Stamp(_) | Request::Stamped(..) => return None,
+        Request::Stamp(_) | Request::Stamped(..) | Request::CancelBond(_) | Request::BondCancelled(_) => return None,
         // These show no row.
         Request::Status | Request::Activity | Request::Leases { .. } | Request::Outcome { .. } => return None,
         Request::Undated(_) | Request::Restores(New(None)) => return None,

@@ -220,7 +220,7 @@ pub fn highest_timestamp(request: &Request) -> Timestamp {
         #[cfg(feature = "next-format")]
         Request::Mark(_) => Timestamp::NONE,
         // For the node or the meta group.
-        Request::Refused(_) => Timestamp::NONE,
+        Request::Refused(_) | Request::CancelBond(_) | Request::BondCancelled(_) => Timestamp::NONE,
         Request::Map | Request::Timestamp | Request::Probe | Request::Echo(_) | Request::Status => Timestamp::NONE,
         Request::Check { .. } | Request::Reserve { .. } | Request::Unreserve { .. } | Request::Activity => {
             Timestamp::NONE

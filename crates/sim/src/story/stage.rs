@@ -208,7 +208,8 @@ impl Story {
                     // A peer may be relaying it.
                     let is_named = |&giver: &Host| text.contains(&format!("giver: {},", node(giver)));
                     match cancels {
-                        true if text.contains("body: CancelBond(") && givers.contains(&packet.from) => true,
+                        // For the holder, or for a client to carry.
+                        true if text.contains(": CancelBond(") && givers.contains(&packet.from) => true,
                         true => text.contains("wish: Cancel") && givers.iter().any(is_named),
                         false => text.contains("body: Receipt(") && givers.contains(&packet.from),
                     }
