@@ -15,7 +15,7 @@ A leader took an entry for lost if the follower had acknowledged nothing between
 That replaces the rewind, the repeated probes and their shortening, and Raft's own handling of heartbeats' answers.
 
 At first the leader sent one after each answered heartbeat while the follower lacked anything, which under load is always. But any later append finds a loss as well.
-So it now asks only when nothing was sent or acknowledged between two heartbeats, or the follower has just returned. A last entry that is lost is found 50 ms later than before. That gained no checkouts, and [made an overload worse](bugs/overload-changes-leaders.md).
+So it now asks only when nothing was sent or acknowledged between two heartbeats, or the follower has just returned. A last entry that is lost is found 50 ms later than before. That gained no checkouts, and [made an overload worse](bugs/overload-changes-leaders.md), so it was undone.
 The empty appends had also carried the commit index. Without them a follower 40 ms away never passed its probation in one seed, so a follower's distance now counts towards the lag that it may have.
 
 ## The same rule for all that is large

@@ -1,6 +1,6 @@
 # An overload of every node changes leaders again and again
 
-**Open, and made likelier by d5776ef5.** Found by `three_nodes_at_three_times_the_rate_refuse_buyers_for_their_queues`, whose check that nobody fails is now the expected-to-fail test `three_nodes_at_three_times_the_rate_fail_no_buyer_whom_they_have_taken`.
+**Found by** `three_nodes_at_three_times_the_rate_refuse_buyers_for_their_queues`, after d5776ef5.
 
 After 5.4 to 6.4 s of overload a first leader changes, and up to 14 do in the next seconds. A few buyers fail as `lock_timeout`. No promise broke.
 
@@ -9,9 +9,12 @@ After 5.4 to 6.4 s of overload a first leader changes, and up to 14 do in the ne
 | 194d7cdf | 1 of 12 |
 | ea5388d9 | 1 of 9 |
 | With [fewer empty appends](../nothing-twice.md) | 6 of 12 |
-| The same, with [that change undone](../patches/ask-after-each-heartbeat.patch) | 1 of 9 |
+| The same, with that change undone | 1 of 9 |
 
-Why asking less does this is not traced. It gained no checkouts, so it should be undone.
+Why asking less does this is not traced.
 
-**Why it is not undone yet.** With the patch this night fails nobody, and seed 1 of [the restart at the peak](restart-at-the-peak.md) comes back. But any change draws the seeds anew, and two other checks then fail, which were not traced.
-89% of this night's refusals name a lasting queue, where its test asks for 90%. And `rebooting` seed 18 says "shard 4 does not serve at 18.861818, after n3 has booted", which may be a bug that today's seeds miss.
+**Fix.** d5776ef5 is undone: a leader asks what has arrived after each heartbeat again. It had gained no checkouts.
+The test that it had added, which counted empty appends, is gone with it. The night's check that nobody fails is a plain one again, and seeds 0 to 2 change no leader.
+
+A first try at this was given up, since two other checks then failed. One was [the refusals' cause](links-blamed-for-queues.md).
+The other was `rebooting` seed 18, with "shard 4 does not serve at 18.861818, after n3 has booted". It shows with the change undone on 1cbe8f3a, and not on the code that has this fix. It is not traced.

@@ -274,11 +274,6 @@ impl Crowd {
         self.world.dials()
     }
 
-    /// How often leaders have asked their followers what has arrived, so far.
-    pub fn empty_appends(&self) -> u64 {
-        self.world.empty_appends()
-    }
-
     /// How often primaries have sent another node a commit's carried values, so far.
     pub fn values_sent(&self) -> u64 {
         self.world.values_sent()

@@ -33,15 +33,6 @@ fn a_node_that_returns_delays_nobody_on_links_that_the_load_fits() {
     assert!(with.refused == 0 && with.slowest_ms < 1_000, "its return stalls the shard: {with:?}");
 }
 
-#[test]
-fn a_follower_is_not_asked_what_has_arrived_while_entries_flow() {
-    let mut crowd = Crowd::new(1, 8, AMPLE);
-    crowd.run(500, 2_000, 100);
-    let before = crowd.empty_appends();
-    assert!(crowd.run(2_000, 2_000, 100).committed > 3_500);
-    assert_eq!(crowd.empty_appends() - before, 0);
-}
-
 /// The seconds until the follower has all but the latest entries. Nobody may be refused, and nothing sent twice.
 fn seconds_to_catch_up(mut crowd: Crowd, per_sec: u64, bytes: usize) -> u64 {
     let (mut slowest_ms, mut refused) = (0, 0);

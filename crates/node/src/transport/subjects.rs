@@ -67,13 +67,6 @@ impl PeerMessage {
         })
     }
 
-    /// How many of its parts only ask what has arrived.
-    pub fn empty_appends(&self) -> usize {
-        let is_one =
-            |it: &&Part| matches!(it, Part::Replica { body: Body::Append { entries, .. }, .. } if entries.is_empty());
-        self.parts.iter().filter(is_one).count()
-    }
-
     /// What its first part is for.
     pub fn kind(&self) -> &'static str {
         match self.parts.first() {

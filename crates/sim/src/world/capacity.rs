@@ -57,10 +57,6 @@ impl World {
         self.repeats.values
     }
 
-    pub fn empty_appends(&self) -> u64 {
-        self.repeats.empty_appends
-    }
-
     /// Only the node's admission control sees this wait.
     pub fn let_calls_wait(&mut self, node: NodeId, wait: Micros) {
         self.server(node).call_wait = wait;

@@ -22,7 +22,6 @@ pub(super) struct Repeats {
     /// By the lower and the higher of its ends.
     broken_at: FxHashMap<(NodeId, NodeId), Micros>,
     has_found_one: bool,
-    pub empty_appends: u64,
     /// Large carried values that have been sent directly, with all copies.
     pub values: u64,
 }
@@ -53,7 +52,6 @@ impl Repeats {
 impl World {
     pub(super) fn judge_repeats(&mut self, packet: &Packet) {
         let (Message::Peer(message), now, repeats) = (&packet.message, self.now, &mut self.repeats) else { return };
-        repeats.empty_appends += message.empty_appends() as u64;
         if let Some((from, to)) = message.detour() {
             return repeats.broken(from, to, now);
         }
