@@ -27,4 +27,9 @@ The second scene has not been seen to pass on real processes. With causes 1 to 3
 With cause 4 fixed too, three runs on 8 cores with a load of 20 to 36 could not carry the load even before the node returned, and nor could one without that fix. So it needs a quiet machine.
 An independent tester (a model) had one run of 96a49ba8 that carried the load, on that machine and without a control. It refused 121,130 after the return, and 8 handoffs of 12 were late, the slowest after 23 s.
 
-If it still fails, the next suspect is the couriers. A question whose delay is a link's is still given to them, and their answers have the values.
+On [a quiet machine](../load-on-a-quiet-machine.md) 2 runs of 19 had one late handoff each, after 7.6 and 9.1 s with a lease of 5 s. Three more had one of 7.0 to 7.3 s. Eleven refused 4,000 to 26,000 transactions.
+Counted by kind, catching up still took 3.0 to 4.1 MB of a link's 7.5 MB a second, which is a little more than the load leaves. Errands to clients took up to 0.7 more, once the links were late.
+
+**Failed attempt.** The links drop packets, so the follower that commits need queues in its own socket, where the window for old entries does not see it. [A window that also times those entries](../patches/backfill-times-the-commits.patch) refused in five runs of six, against three of eight without it.
+
+What is left to try is to keep carried values out of errands while the direct link still answers.

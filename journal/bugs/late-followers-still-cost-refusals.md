@@ -10,11 +10,24 @@
 
 The same tester saw catching up take 18–26 s under 60–100 ms of jitter, and once over 40 s, where 0.5.0 took 10–17 s. [The window for each peer](../nothing-twice.md) now learns jitter, which has been timed only in the simulator.
 
+## At 0.4 s and more
+
+Another independent tester (a model) ran 96a49ba8 on three nodes with one shard, one zone cut off, and links with no limit. At 1,000 transactions a second, 32–65% were refused as `majority` in five runs of five, from 8 to 12 s after the delay began.
+In the simulator it took over a second.
+
+A trace of the window, on [a quiet machine](../load-on-a-quiet-machine.md), showed four causes.
+
+| Cause | Fix |
+|---|---|
+| The log's limit took any wait of a second for a follower that cannot carry the log | It counts what is beyond the round trip |
+| No dip took 0.5 s or more for lateness, so the window dipped for half of the time | It does if the coordinators show that the leader's link is clear |
+| The burst after a dip made a large append, which went in pieces of 64 KiB, one for each round trip. All else waited behind it, and made the next one large | A piece has room for what small appends have lately carried in two round trips |
+| Entries that waited behind those pieces made the window forget the lateness, and dip again | On a clear link the log's limit alone sees to such a backlog |
+
+**Tests.** `a_shard_refuses_nobody_although_its_only_follower_stays_over_a_second_late` and `nor_if_its_log_is_a_megabyte_a_second`.
+
 ## Open
 
-In the simulator a follower that stays over a second late still costs refusals: `a_shard_refuses_nobody_although_its_only_follower_stays_over_a_second_late`.
-
-On real processes 0.4 s is enough. Another independent tester (a model) ran 96a49ba8 on three nodes with one shard, one zone cut off, and links with no limit. At 1,000 transactions a second, 32–65% were refused as `majority` in five runs of five, from 8 to 12 s after the delay began.
-The control refused none, and it healed within 2 s of the delay's end. Delays of 300–500 ms at 600 a second healed too. Two stalls of 1.5 s at a round trip of 200 ms refused 4,938.
-
-Commits came in convoys. The suspect is `flow_control/log_limit.rs`: once an answer has waited a second, it leaves room for about one round trip's calls, by a load that it has itself lowered. That is not confirmed, and 848ef426 and 82b0bf75 have changed that limit since.
+With the first three fixes, at 3,000 a second and 400 ms, real processes refused nobody under CUBIC, where f0fe3d23 refused 73%. At 700 ms they refused nobody either. Each is one run.
+Under BBR both still refused nearly all, and entries took over 3 s to cross a link that carried 0.2 MB a second. I infer that BBR keeps its window for the old round trip of 2 ms, which it remembers for 10 s.
+The store does not choose TCP's algorithm.

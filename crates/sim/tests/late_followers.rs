@@ -94,6 +94,30 @@ fn nor_if_it_is_that_late_at_once_and_the_coordinators_are_distant() {
     assert!(late.refused + late.failed == 0 && late.committed > 6_000, "{late:?}");
 }
 
+#[test]
+fn a_shard_refuses_nobody_although_its_only_follower_stays_over_a_second_late() {
+    let [late, very_late] = [700, 1_200].map(|round_trip_ms| {
+        let mut crowd = Crowd::on_three_nodes(1, 4, 1, AMPLE);
+        crowd.power_off_follower();
+        crowd.run(3_000, 500, 100);
+        crowd.delay_other_follower(round_trip_ms);
+        crowd.run(10_000, 500, 100).refused
+    });
+    assert_eq!(late, 0);
+    assert_eq!(very_late, 0, "the shard refuses");
+}
+
+/// The burst after the first stall makes appends that are large enough to be cut in pieces.
+#[test]
+fn nor_if_its_log_is_a_megabyte_a_second() {
+    let mut crowd = Crowd::on_three_nodes(1, 8, 1, AMPLE);
+    crowd.power_off_follower();
+    crowd.run(3_000, 500, 2_000);
+    crowd.delay_other_follower(400);
+    let late = crowd.run(10_000, 500, 2_000);
+    assert!(late.refused + late.failed == 0 && late.committed > 3_000, "{late:?}");
+}
+
 /// Checkouts beside a follower with round trips of 20 to 200 ms, which stands still for two thirds of the time. Then it is well again.
 fn gets_over_stalls(seed: u64, longest_ms: u64, steal: u64) {
     let (mut crowd, rng) = (Crowd::on_three_nodes(seed, 40, 1, AMPLE), &mut SmallRng::seed_from_u64(seed));

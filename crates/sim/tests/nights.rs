@@ -18,28 +18,13 @@ fn a_calm_night_changes_no_leader() {
     assert!(night.busy_percent[5].iter().all(|busy| (35..60).contains(busy)), "{night}");
 }
 
-fn three_nodes_at_three_times_the_rate() -> Night {
-    Night { nodes: 3, shards: 3, secs: 6, rate: 90_000, scale: 90, ..Night::calm() }
-}
-
-/// An open bug: journal/bugs/overload-changes-leaders.md.
+/// No link has a limit.
 #[test]
-#[should_panic(expected = " 1 failed")]
-fn three_nodes_at_three_times_the_rate_fail_no_buyer_whom_they_have_taken() {
-    play(three_nodes_at_three_times_the_rate());
-}
-
-/// Its last check is an open bug: journal/bugs/alerts-that-mislead.md. No link has a limit.
-#[test]
-#[should_panic(expected = "a link is blamed")]
 fn three_nodes_at_three_times_the_rate_refuse_buyers_for_their_queues() {
-    let night = three_nodes_at_three_times_the_rate().play(0, false);
-    assert_eq!(night.report.findings.violations, []);
+    let night = play(Night { nodes: 3, shards: 3, secs: 6, rate: 90_000, scale: 90, ..Night::calm() });
     assert!(night.refusals.len() > 100, "{night}");
     assert!(10 * night.causes[&Overload::LastingQueue] > 9 * night.refusals.len() as u64, "{night}");
-    let others = Vec::from_iter(night.causes.keys().copied().filter(|cause| !cause.name().ends_with("queue")));
-    assert!(others.iter().all(|&cause| cause == Overload::LeaderLink), "{night}");
-    assert!(others.is_empty(), "a link is blamed: {night}");
+    assert!(night.causes.keys().all(|cause| cause.name().ends_with("queue")), "a link is blamed: {night}");
 }
 
 #[test]
@@ -110,9 +95,7 @@ fn a_large_fleet_comes_back_from_a_restart_at_its_peak() {
     assert!(night.succeeded(14..16) > 1_400, "800 come in a second: {night}");
 }
 
-/// An open bug: journal/bugs/restart-at-the-peak.md.
 #[test]
-#[should_panic(expected = "it stays down")]
 fn it_also_comes_back_if_its_leaders_pile_up() {
     let night = Night { secs: 16, ..Night::large_fleet() }.with_restart().play(1, false);
     assert!(night.succeeded(14..16) > 1_400, "it stays down: {night}");

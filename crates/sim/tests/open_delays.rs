@@ -45,9 +45,8 @@ fn a_dead_holders_lock_is_freed_beside_an_only_follower_that_keeps_stalling() {
     assert!(is_freed(1_100), "the lock stays");
 }
 
-/// journal/bugs/shard-down-for-a-partition.md. Bob reaches every node.
+/// Bob reaches every node.
 #[test]
-#[should_panic(expected = "the shard is down")]
 fn two_replicas_serve_in_a_partition_although_one_has_just_been_away() {
     let is_freed = |pause, resume| {
         let cut = |node| format!("cut {node} from seat3 account order meta &");
@@ -113,19 +112,4 @@ fn a_congested_leader_is_replaced_on_time_between_distant_zones_that_may_all_lea
     };
     assert!(is_on_time(" led:z0,z1"));
     assert!(is_on_time(""), "the failover is late");
-}
-
-/// journal/coordinators-as-witnesses.md
-#[test]
-#[should_panic(expected = "the shard refuses")]
-fn a_shard_refuses_nobody_although_its_only_follower_stays_over_a_second_late() {
-    let [late, very_late] = [700, 1_200].map(|round_trip_ms| {
-        let mut crowd = Crowd::on_three_nodes(1, 4, 1, AMPLE);
-        crowd.power_off_follower();
-        crowd.run(3_000, 500, 100);
-        crowd.delay_other_follower(round_trip_ms);
-        crowd.run(10_000, 500, 100).refused
-    });
-    assert_eq!(late, 0);
-    assert_eq!(very_late, 0, "the shard refuses");
 }

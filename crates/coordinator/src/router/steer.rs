@@ -13,7 +13,7 @@ static PADDING: [u8; 9_000] = [0; _];
 impl Router {
     pub(super) fn obey(&mut self, group: GroupId, ways: Ways) {
         let window = &mut self.route(group).window;
-        (window.granted, window.is_for_followers) = (ways.window, ways.cause.0 == Overload::Majority);
+        (window.granted, window.granted_for) = (ways.window, Some(ways.cause.0).filter(|&it| it != Overload::Limit));
         self.throttle.hear(self.now, group, ways);
         self.fill_window(Target::Leader(group));
         self.steer(group, ways);

@@ -12,8 +12,8 @@ use std::collections::BTreeMap;
 pub(super) struct Window {
     /// In bytes.
     pub granted: Option<u32>,
-    /// It was granted because they cannot carry the log.
-    pub is_for_followers: bool,
+    /// What its leader is short of, if that is not its link.
+    pub granted_for: Option<Overload>,
     /// In calls.
     pub own: Option<u32>,
     /// The calls that were sent under a window and have had no answer, each with its weight and whether it is a first lock.
@@ -39,8 +39,7 @@ impl Window {
     pub fn cause(&self) -> Overload {
         match self.own {
             Some(_) => Overload::ClientLink,
-            None if self.is_for_followers => Overload::Majority,
-            None => Overload::LeaderLink,
+            None => self.granted_for.unwrap_or(Overload::LeaderLink),
         }
     }
 

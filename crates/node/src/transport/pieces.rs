@@ -5,6 +5,9 @@
 //! One entry can take a narrow link for longer than an election timeout, and heartbeats would wait behind it in the
 //! network. So it waits here, where heartbeats and other groups pass it. Pieces grow while they arrive promptly, so on a
 //! wide link nothing is cut after the first.
+//!
+//! A piece holds its group up for a round trip. So it has room for what small appends have lately carried in two, or a long link would
+//! carry far less than its load from the first burst on, and the backlog would keep the appends large.
 
 use super::message::{Body, Part};
 use leasehold_machine::timing::MS;
@@ -21,6 +24,9 @@ const QUEUE: std::ops::Range<u64> = 40 * MS..100 * MS;
 
 /// After this long without an answer the rest follows at once. After as long without a large append, pieces start small.
 const PATIENCE: u64 = 1_000 * MS;
+
+/// Small appends are counted for so long at a time. The most that they have carried fades by an eighth in each.
+const SPAN: u64 = 1_000 * MS;
 
 /// The append that is being cut.
 struct Cut {
@@ -41,6 +47,10 @@ pub struct Outgoing {
     /// How often the least piece has been doubled.
     doublings: u32,
     large_at: u64,
+    /// The bytes of small appends in this span, when it began, and the most of a recent one.
+    small: u64,
+    span_began: u64,
+    carried: u64,
 }
 
 pub fn bytes_of(part: &Part) -> usize {
@@ -53,6 +63,10 @@ pub fn is_large(part: &Part) -> bool {
 }
 
 impl Outgoing {
+    pub fn is_empty(&self) -> bool {
+        self.queue.is_empty()
+    }
+
     pub fn holds(&self, group: GroupId) -> bool {
         self.queue.iter().any(|(held, ..)| *held == group)
     }
@@ -61,33 +75,51 @@ impl Outgoing {
         self.queue.push_back((group, part, now));
     }
 
+    /// A small append of so many bytes leaves as it is.
+    pub fn note_small(&mut self, now: u64, bytes: usize) {
+        self.end_spans(now);
+        self.small += bytes as u64;
+    }
+
+    fn end_spans(&mut self, now: u64) {
+        let ended = (now - self.span_began) / SPAN;
+        if ended > 0 {
+            let faded = |bytes: u64, spans: u64| (0..spans.min(256)).fold(bytes, |it, _| it * 7 / 8);
+            self.carried = faded(self.carried, ended).max(faded(std::mem::take(&mut self.small), ended - 1));
+            self.span_began += ended * SPAN;
+        }
+    }
+
     /// How long the oldest part has waited.
     pub fn wait(&self, now: u64) -> u64 {
         self.queue.front().map_or(0, |(.., since)| now - since)
     }
 
-    fn piece_bytes(&self) -> usize {
-        PIECE_BYTES.start() << self.doublings
+    fn piece_bytes(&self, quickest: u64) -> usize {
+        let on_the_way = (2 * self.carried * quickest / SPAN) as usize;
+        (PIECE_BYTES.start() << self.doublings).max(on_the_way).min(*PIECE_BYTES.end())
     }
 
     /// What may leave now. Nothing waits for a link that `is_silent`, and one that `is_late` gets small pieces again.
-    pub fn next(&mut self, now: u64, is_silent: bool, is_late: bool) -> Option<Part> {
+    pub fn next(&mut self, now: u64, quickest: u64, is_silent: bool, is_late: bool) -> Option<Part> {
         // All at once, a slow peer's backlog would fill this node's own link. Raft sends again what is lost.
         if is_silent {
             self.queue.truncate(1);
         }
+        self.end_spans(now);
         let (_, part, _) = self.queue.front()?;
         if self.cut.is_none() && is_large(part) {
             if now > std::mem::replace(&mut self.large_at, now) + PATIENCE || is_late {
                 self.doublings = 0;
             }
-            if !is_silent && bytes_of(part) > self.piece_bytes() {
+            self.carried >>= u32::from(is_late);
+            if !is_silent && bytes_of(part) > self.piece_bytes(quickest) {
                 let mut frame = Vec::new();
                 wire::encode(part, &mut frame);
                 self.cut = Some(Cut { id: now, frame: frame.into(), sent: 0, sent_at: None });
             }
         }
-        let piece_bytes = self.piece_bytes();
+        let piece_bytes = self.piece_bytes(quickest);
         let Some(cut) = &mut self.cut else { return self.queue.pop_front().map(|(_, part, _)| part) };
         let most = match cut.sent_at {
             Some(at) if !is_silent && now < at + PATIENCE => return None,
@@ -109,7 +141,7 @@ impl Outgoing {
         let Some(took) = cut.and_then(|cut| cut.sent_at.take()).map(|at| now - at) else { return };
         if took > quickest + QUEUE.end {
             self.doublings = self.doublings.saturating_sub(1);
-        } else if took < quickest + QUEUE.start && self.piece_bytes() < *PIECE_BYTES.end() {
+        } else if took < quickest + QUEUE.start && self.piece_bytes(0) < *PIECE_BYTES.end() {
             self.doublings += 1;
         }
     }
@@ -168,7 +200,7 @@ mod tests {
         let (sent, mut sizes, mut received) = ([append(300 << 10), append(200 << 10), append(1)], vec![], vec![]);
         sent.iter().for_each(|part| outgoing.push(now, 0, part.clone()));
         while outgoing.holds(0) {
-            let next = outgoing.next(now, false, false);
+            let next = outgoing.next(now, MS, false, false);
             now += took;
             let Some(Part::Piece { id, offset, bytes }) = next else {
                 received.extend(next);

@@ -112,8 +112,8 @@ impl Dips {
     pub fn end_if_drained(&mut self, quickest: u64, is_link_clear: bool) -> Option<Lateness> {
         let [left, before] = [0, STRETCH].map(|at| longest(&self.recent[at..][..STRETCH]).saturating_sub(quickest));
         // Coordinators hear of it after one round trip, and their earlier calls have left the link after another.
-        let has_lasted =
-            *self.lasted.insert(self.lasted? + 1) >= STRETCH as u64 + (2 * left.min(LONGEST)).div_ceil(PERIOD);
+        let drains_in = (2 * left.min(LONGEST)).max(if is_link_clear { left } else { 0 });
+        let has_lasted = *self.lasted.insert(self.lasted? + 1) >= STRETCH as u64 + drains_in.div_ceil(PERIOD);
         // A late follower's may swing. Otherwise one that has just halved is a queue that has just gone.
         let has_halved = 2 * self.recent[0].on_link.saturating_sub(quickest) < left;
         let is_falling = 4 * left < 3 * before || has_halved && !is_link_clear;
@@ -122,7 +122,7 @@ impl Dips {
         }
         (self.lasted, self.periods_to_next) = (None, BETWEEN_DIPS);
         let has_emptied = 5 * mean(&self.recent[..STRETCH], Period::traffic) < 3 * self.most_traffic;
-        (has_emptied && (FULL / 2..LONGEST).contains(&left)).then(|| {
+        (has_emptied && left >= FULL / 2 && (left < LONGEST || is_link_clear)).then(|| {
             self.most_traffic = 0;
             Lateness { round_trip: quickest + left, calls: self.most_calls }
         })

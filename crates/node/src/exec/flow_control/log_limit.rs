@@ -1,6 +1,6 @@
 //! Limits the calls on their way while the followers cannot carry the log, although the leader's own link is clear.
 //!
-//! Invariant: there is no limit unless an answer has waited [`BEHIND`] for a majority, and it grows whenever none has.
+//! Invariant: there is no limit unless an answer has waited [`BEHIND`] longer for a majority than a round trip takes, and it grows whenever none has.
 //!
 //! Round trips do not show such a queue. Entries wait at the leader, where small messages pass them, and calls come in convoys, between
 //! which the follower looks well. Nor does anything tell a convoy from a stall. So the limit begins beyond the usual stall, and a longer one only
@@ -12,7 +12,7 @@ use leasehold_proto::CALL_BYTES;
 
 const BEHIND: u64 = 1_000 * MS;
 
-/// It has room for so long a time's calls.
+/// It has room for the calls of so long a time, and of two round trips.
 const ROOM: u64 = 500 * MS;
 
 /// With room for so long a time's it holds nobody back, even if coordinators count many times as much for a call's rows.
@@ -36,12 +36,12 @@ impl LogLimit {
         Some(each.try_into().unwrap_or(u32::MAX))
     }
 
-    /// Ends a period with so many bytes of calls. The first answer has `waited` for a majority.
-    pub fn adjust(&mut self, offered: u64, waited: u64, least: u64) {
+    /// Ends a period with so many bytes of calls. The first answer has `waited` for a majority, beyond the `round_trip`.
+    pub fn adjust(&mut self, offered: u64, waited: u64, round_trip: u64, least: u64) {
         self.load = self.load - self.load / REMEMBERED + offered;
         let of = |time: u64| (self.load * time / (REMEMBERED * PERIOD)).max(least);
         self.bytes = match self.bytes {
-            bytes if waited > BEHIND => Some(bytes.unwrap_or(u64::MAX).min(of(ROOM))),
+            bytes if waited > BEHIND => Some(bytes.unwrap_or(u64::MAX).min(of(ROOM + 2 * round_trip))),
             bytes => bytes
                 .map(|it| it + it / if waited > ROOM { 64 } else { 16 })
                 .filter(|&it| it < of(LIFTED_AT).max(8 * least)),
@@ -59,7 +59,7 @@ mod tests {
         let mut calls_after = |periods, waited_ms| {
             for _ in 0..periods {
                 // A call takes a second.
-                limit.adjust(limit.bytes.map_or(u64::MAX, |it| it / 10).min(1_024_000), waited_ms * MS, 65_536);
+                limit.adjust(limit.bytes.map_or(u64::MAX, |it| it / 10).min(1_024_000), waited_ms * MS, 0, 65_536);
             }
             limit.of_each(1).map(|bytes| bytes / CALL_BYTES)
         };

@@ -134,6 +134,7 @@ impl FlowControl {
         let cause = format::Since(match window {
             _ if is_refusing => self.cause.0,
             Some(_) if self.is_link_clear() || !self.window.is_set() => Overload::Majority,
+            Some(_) if io.admission.is_behind() => Overload::LastingQueue,
             _ => Overload::Limit,
         });
         // A call that has waited here, as for a follower or the oracle, says nothing about its coordinator's link.
@@ -208,7 +209,11 @@ impl FlowControl {
         self.headroom.end_period(io.now, logged);
         // A full link has a window of its own.
         let waited = if self.window.is_set() && !self.is_link_clear() { 0 } else { waited };
-        self.log_limit.adjust(self.window.offered(), waited, least_bytes(self.coordinators()));
+        let live = raft.voting_followers().filter(|it| it.is_live(io.now));
+        let round_trip =
+            live.map(|it| io.transport.last_round_trip(it.id) + io.transport.distances.of(it.id)).min().unwrap_or(0);
+        let waited = waited.saturating_sub(round_trip);
+        self.log_limit.adjust(self.window.offered(), waited, round_trip, least_bytes(self.coordinators()));
         self.window.is_link_clear = self.is_link_clear();
         let has_headroom = self.is_link_clear() && self.headroom.is_shown(io.now);
         self.window.may_grow = has_headroom && waited < LONGEST && self.log_limit.of_each(1).is_none();

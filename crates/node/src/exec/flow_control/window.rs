@@ -180,7 +180,8 @@ impl Window {
         let on_link = on_link.max(relayed.unwrap_or(0));
         self.dips.note(Period { on_link, calls: offered, logged });
         // A link that drops packets has a queue of bounded length. The rest waits in the sockets, where it delays only entries.
-        let is_backed_up = lag > self.dips.longest_round_trip() + 2 * MOST_WAITED;
+        // If that link is not the leader's, the log's limit sees to it.
+        let is_backed_up = !self.is_link_clear && lag > self.dips.longest_round_trip() + 2 * MOST_WAITED;
         self.late = if is_backed_up { 0 } else { self.late.min(self.dips.longest_round_trip()) };
         self.excess = [on_link.saturating_sub(self.usual_round_trip()), self.excess[0]];
         if self.total_bytes.is_some() && self.dip(is_backed_up) {
