@@ -22,7 +22,7 @@ def a_gateway_that_has_been_restarted_is_used_when_the_next_one_is(w: World) -> 
 
 @case(slow=True, during=["dial", "call"])
 def a_call_that_was_cancelled_does_not_make_its_connection_pass_for_silent(w: World, during: str) -> None:
-    w.needs("cancel_any")
+    w.needs("cancel")
     app = w.client(way := w.proxy())
     if during == "call":
         app.get(w.key)
@@ -41,7 +41,7 @@ def a_call_that_was_cancelled_does_not_make_its_connection_pass_for_silent(w: Wo
 @case(slow=True, after_ms=[300, 2000])
 def it_leaves_a_gateway_that_is_cut_off_though_each_call_is_cancelled(w: World, after_ms: int) -> None:
     """The longer ones get pings."""
-    w.needs("cancel_any")
+    w.needs("cancel")
     gateway, links = w.gateway_with_links()
     app = w.client(Proxy(gateway.address), w.proxy(), timeout_ms=4000)
     app.put(w.key, "ann")

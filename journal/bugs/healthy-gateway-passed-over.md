@@ -1,4 +1,4 @@
-# Go and Java pass a healthy gateway over
+# Clients passed a healthy gateway over
 
 **Found by** an independent tester (a model), on real processes of 0.5.0.
 
@@ -15,5 +15,7 @@ Such a client did stay if its calls lasted long enough to get a ping. It now mov
 Java has a balancing policy of its own, `Dialler`, which resolves the name and dials the next address after 250 ms.
 
 Both clients also repeat a first call twice if its stream breaks at their last gateway. They did so once, and only on a connection that had worked, so 1 of 47,462 Java reads failed as nginx ended two connections in a row.
+
+**Python and TypeScript** failed the new cases too: they dropped a good connection after one cancelled call, and stayed at a cut-off gateway. They now make the same request, as an ordinary transaction, 0.1 s after a cancellation.
 
 **Tests.** The suite's `finding`, and `aDeadAddressOfANameIsPassedOver`.

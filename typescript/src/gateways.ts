@@ -18,6 +18,8 @@ const CLOSE_MS = 1000;
 const DIAL_MS = 10_000;
 /** How long new work waits for a new connection, after the old one's gateway has failed it. */
 const MOVE_MS = 1000;
+/** A process that has nothing else to do ends meanwhile. */
+const FOLLOW_UP_MS = 100;
 
 export interface Question<Answer> {
   signal?: AbortSignal;
@@ -56,6 +58,7 @@ export class Gateways {
   #feeds: Gateways | undefined;
   #closing: Promise<void> | undefined;
   #closed = false;
+  #isFollowingUp = false;
 
   constructor(
     endpoints: Endpoint[],
@@ -114,6 +117,15 @@ export class Gateways {
     if (this.#closed || !connection?.isFull) return undefined;
     const leftMs = (connection.filledAt ??= now()) + this.timeoutMs - now();
     return leftMs > 0 ? waitAtMost(leftMs, this.#dialSuccessor(connection)) : undefined;
+  }
+
+  /** Makes a call in the place of those that were aborted, which would have shown whether the gateway works. */
+  followUp(call: () => Promise<void>): void {
+    if (this.#isFollowingUp) return;
+    this.#isFollowingUp = true;
+    setTimeout(() => {
+      if (!this.#closing) void call().finally(() => (this.#isFollowingUp = false));
+    }, FOLLOW_UP_MS).unref();
   }
 
   /** The calls that are open go on under the old certificate. */

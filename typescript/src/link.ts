@@ -142,8 +142,17 @@ export class Link {
     try {
       return await stream.exchange(messages, firstMs, patienceMs);
     } catch (error) {
-      if (!this.#isClosed) this.gateways.moveOn(stream.connection, error);
+      if (this.#isClosed) this.gateways.followUp(() => this.#askForTimestamp());
+      else this.gateways.moveOn(stream.connection, error);
       throw error;
     }
+  }
+
+  async #askForTimestamp(): Promise<void> {
+    const link = new Link(this.gateways, { ...this.#options, traceparent: "", runId: undefined });
+    this.gateways.users.add(link);
+    await link.exchange([{ startTs: {} }]).catch(() => undefined);
+    this.gateways.users.delete(link);
+    link.close();
   }
 }

@@ -30,6 +30,8 @@ _CLOSE_SECONDS = 1.0
 """How long closing waits for the rollbacks that are under way."""
 _MOVE_SECONDS = 1.0
 """How long new work waits for a new connection, after the old one's gateway has failed it."""
+_FOLLOW_UP_SECONDS = 0.1
+"""A loop that is ending cancels its calls, and must get no new task."""
 _FINISH_PATIENCE = 2.0
 """Its stream has just failed, so its connection may be stuck while a new one would work."""
 MAY_BE_THE_GATEWAYS = (errors.Unavailable, errors.Overloaded, errors.Forbidden, errors.Incompatible)
@@ -72,6 +74,7 @@ class Gateways:
         """For a connection that is to be replaced: the dial, and the connection that it makes."""
         self._failed_at = -math.inf
         self._settling: set[asyncio.Task[None]] = set()
+        self._follow_up: asyncio.TimerHandle | asyncio.Task[None] | None = None
         self.watches: weakref.WeakSet[Watch] = weakref.WeakSet()
         self.bookmarks: set[Bookmark] = set()
         self.before_close: set[Callable[[], None]] = set()
@@ -94,6 +97,7 @@ class Gateways:
                 task.cancel()
         left = self._all_channels()
         self._loop, self._replaced, self._dials, self._settling = loop, {}, {}, set()
+        self._follow_up = None
         for watch in self.watches:
             watch._move_to(loop)
         for channel in left:
@@ -241,6 +245,20 @@ class Gateways:
         self.enter()
         return self._settle(finish())
 
+    def follow_up(self, call: Callable[["Gateways"], Coroutine[None, None, None]]) -> None:
+        """Makes a call in the place of those that were cancelled, which would have shown whether the gateway works."""
+
+        def begin() -> None:
+            self._follow_up = task = self._settle(call(self))
+            task.add_done_callback(lambda _: setattr(self, "_follow_up", None))
+
+        if self._follow_up is None and not self._closed:
+            self._follow_up = asyncio.get_running_loop().call_later(_FOLLOW_UP_SECONDS, begin)
+
+    def _end_follow_up(self) -> None:
+        if self._follow_up:
+            self._follow_up.cancel()
+
     def _settle(self, work: Coroutine[None, None, None]) -> asyncio.Task[None]:
         task = asyncio.create_task(work)
         self._settling.add(task)
@@ -286,10 +304,12 @@ class Gateways:
             while self.before_close:
                 self.before_close.pop()()
             await self.flush_bookmarks()
+            self._end_follow_up()
             if self._settling:
                 await asyncio.wait(self._settling, timeout=_CLOSE_SECONDS)
         finally:
             self._closed = True
+        self._end_follow_up()
         for task in self._settling:
             task.cancel()
         await asyncio.gather(*self._settling, return_exceptions=True)

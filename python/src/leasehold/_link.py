@@ -135,6 +135,8 @@ class Link:
             if isinstance(error, errors.Unavailable):
                 self._check_not_closed_meanwhile()
                 self.gateways.failed(stream.channel, error)
+            elif isinstance(error, asyncio.CancelledError):
+                self.gateways.follow_up(_ask_for_timestamp)
             raise
         self._answered, answer = True, answers[-1]
         self.waited = waited_of(answer.waited) if answer.HasField("waited") else None
@@ -167,3 +169,8 @@ def _shorten_wait(request: pb.Request, seconds: float) -> None:
     for call in (request.lock, request.take):
         if call.wait_ms:
             call.wait_ms = max(call.wait_ms - milliseconds(seconds), 1)
+
+
+async def _ask_for_timestamp(gateways: Gateways) -> None:
+    with contextlib.closing(Link(gateways, pb.Options(lease_ms=5000))) as link, contextlib.suppress(errors.Error):
+        await link.exchange([pb.Request(start_ts=pb.Empty())])
