@@ -237,6 +237,28 @@ func TestAWatchOutlivesTheContextsOfItsCalls(t *testing.T) {
 	is(t, err, lh.ErrWatchClosed)
 }
 
+// An open bug, which is expected to show: journal/bugs/go-busy-goroutines-cost-leases.md.
+func TestALeaseIsRenewedBesideManyGoroutinesThatOnlyCompute(t *testing.T) {
+	ctx, db, key := setUp(t)
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	err := db.Transact(ctx, func(txn *lh.Txn) error {
+		err := sell(ctx, txn, key)
+		var workers sync.WaitGroup
+		end := time.Now().Add(4 * time.Second)
+		for range 2000 {
+			workers.Go(func() {
+				for time.Now().Before(end) {
+				}
+			})
+		}
+		workers.Wait()
+		return err
+	}, lh.Lease(2*time.Second))
+	if !errors.Is(err, lh.ErrExpired) {
+		t.Fatalf("got %v: if the bug no longer shows, invert this check and delete its known issue", err)
+	}
+}
+
 func TestCloseLeavesNoGoroutine(t *testing.T) {
 	ctx, db, key := setUp(t)
 	_, err := db.Watch(ctx, lh.Prefix(key), lh.WatchOptions{})
