@@ -50,17 +50,6 @@ def the_systemd_unit_learns_of_a_reboot_without_d_bus(_: World) -> None:
     should("+" in prefixes, "it asks as a user")
 
 
-@open_bug("python")
-def an_abandoned_basket_is_not_logged_as_a_dead_holder(w: World) -> None:
-    with reserved_address() as address:
-        found(w, address)
-    with w.client(Gateway(w.spawn, address, "--threads", "1"), name="basket", lease_ms=LONG_MS).transaction() as txn:
-        txn.lock([w.key])
-        txn.detach(5000)
-    eventually(lambda: 'name="basket"' in w.log())
-    should("lease expired" not in w.log(), "it uses up the lines for dead holders")
-
-
 @open_bug("python", slow=True)
 def a_backup_that_is_cut_off_says_so(w: World) -> None:
     with reserved_address() as address:

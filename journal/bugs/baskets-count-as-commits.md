@@ -1,12 +1,12 @@
-# Abandoned baskets count as commits, and crowd dead holders out of the log
+# Abandoned baskets counted as commits, and crowded dead holders out of the log
 
-**Open. Found by** an independent tester (a model), on real processes of 0.5.0.
+**Found by** an independent tester (a model), on real processes of 0.5.0.
 
 100 baskets that all lapsed raised `commits_total` by about 377, so a dead webhook looks like a running sale.
 At 40 abandoned baskets a second, the logs named none of 10 dead holders.
 
-**Cause.** Only read. Publishing rows and deleting them count as commits (`shard/src/leader/apply.rs`). A hold that ends is logged as `lease expired`, and shares that line's limit of 20 a second (`server/src/events.rs`).
+**Cause.** Publishing rows and deleting them counted as commits (`shard/src/leader/apply.rs`). A hold that ended was logged as `lease expired`, and shared that line's limit of 20 a second (`server/src/events.rs`).
 
-**A possible fix.** Count the cluster's own commits apart, and give holds their own line and limit.
+**Fix.** A shard's own commits, which include the deletion of rows with a ttl, are not counted. A hold's end is logged as `hold lapsed`, with a limit of its own.
 
-**Tests.** `a_basket_that_lapses_counts_as_no_commit` and `known_issues.an_abandoned_basket_is_not_logged_as_a_dead_holder`.
+**Tests.** `a_basket_that_lapses_counts_as_no_commit` and `metrics_show_a_holds_age_and_count_an_abandoned_one_as_no_expiry`.

@@ -14,10 +14,12 @@ A serializable `scan_iter` with a limit was open across writes, and its commit f
 
 ## A blind commit timed out on its own first try
 
-Reproduced in the simulator, and left. A commit that meets a holder rolls back, and locks its keys under a new identity. If the word of that rollback is late at another shard, the first try's intent is in the way until that shard has asked the primary.
-With a `lock_wait` of 20 ms and that word held back, the commit fails as `lock_timeout`. With 200 ms, or with nothing held back, it commits.
+Reproduced in the simulator. A commit that meets a holder rolls back, and locks its keys under a new identity. If the word of that rollback is late at another shard, the first try's intent is in the way until that shard has asked the primary.
+With a `lock_wait` of 20 ms and that word held back, the commit failed as `lock_timeout`.
 
-The refusal is true, writes nothing, and is what any other transaction would have been told. To wait for each shard's answer before the second try would add a round trip to every blind commit that meets a holder.
+**Fix.** A wait does not run out behind the transaction's own earlier identity. It goes on 50 ms at a time, for up to 1 s, in which the shard asks that one's primary twice. To wait for each shard's answer before the second try would add a round trip to every blind commit that meets a holder.
+
+**Test.** `a_blind_commit_does_not_wait_for_its_own_first_try`.
 
 ## A `get` failed as `disk_full`
 

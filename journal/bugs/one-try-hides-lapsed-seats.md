@@ -13,10 +13,13 @@
 
 **Test.** `a_fruitless_try_hides_no_seat_once_all_baskets_have_lapsed`.
 
-## Open
+## A seat whose basket lapsed before another did
 
-Variations of that test showed a second way, with no earlier try. She asks only for the seat whose basket lapsed first. Her timestamp would move to that lapse, and at that time the other seat was still published. So the refresh fails, although it would pass at the present.
+Variations of that test showed a second way, with no earlier try. She asks only for the seat whose basket lapsed first. Her timestamp would move to that lapse, and at that time the other seat was still published. So the refresh failed, although it would pass at the present.
 
-To refresh only at the present would refuse calls that pass today. A second refresh there, after the first has failed, would cure it. That takes a timestamp from the oracle, the primary's confirmation and the reads, while the call holds keys that it will mostly give back, and it must not wait for an oracle that is away. It has not been tried.
+**Fix.** To refresh only at the present would refuse calls that pass today. So after a failed refresh the call takes a timestamp from the oracle, has its primary confirm that, and refreshes again.
+It does not if it has got no row, since a `take` must not move a snapshot, or if a row that it has got differs from what was read. That one cannot change back while she holds it, so the losers of a hot row pay nothing.
 
-`a_seat_whose_basket_lapsed_before_another_did_is_free` is expected to fail.
+**Cost.** A call that is truly out of date keeps its keys for three more round trips before it gives them back. If the oracle is silent for 0.25 s, it goes on as before, and may then still pass over such a seat.
+
+**Test.** `a_seat_whose_basket_lapsed_before_another_did_is_free`.

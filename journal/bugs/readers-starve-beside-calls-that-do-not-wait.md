@@ -30,13 +30,21 @@ From a serializable run's third attempt on they now stay, and count as earlier l
 
 **Test.** The story `a_third_attempt_keeps_its_prelocks_while_it_waits`.
 
+## A resumer failed as `deadlock`
+
+**Found by** a third tester, a model too. A third attempt has only read a row, and waits for a seat. The seat's owner or resumer then locks or writes that row, and failed in 16 trials of 16, as on 0.4.0.
+
+**Cause.** The shard's deadlock search picked the youngest and knew nothing of prelocks, although the run could have let go.
+
+**Fix.** A cycle through a weak prelock ends that transaction's prelocks on the shard, and fails nobody. No answer rests on a prelock. The run may then conflict once more.
+Dropping prelocks at every wait instead fails `a_third_attempt_keeps_its_prelocks_while_it_waits`.
+
+**Test.** `a_resumer_gets_a_row_that_a_waiting_retry_has_only_read`.
+
 ## What is open
-
-A third tester, a model too, found two cases in which the kept prelock does harm. No fix was tried, for lack of time before the release. Both tests are expected to fail.
-
-**A resumer fails as `deadlock`.** A third attempt has only read a row, and waits for a seat. The seat's owner or resumer then locks or writes that row, and failed in 16 trials of 16, as on 0.4.0.
-The shard's deadlock search picks the youngest and knows nothing of prelocks, although the run could have let go. The test is `a_resumer_gets_a_row_that_a_waiting_retry_has_only_read`.
 
 **Quick work starves, and stalls the sales.** A run reads a counter and waits for a row whose holder adds to that counter. The holder's commit waits for the prelock, which no deadlock search sees.
 So attempts 3 to 10 each stand for 0.5 to 1 s, and then lose. All 12 runs failed, after 9 s each. They failed on 0.4.0 too, but the stall is new: sales fell from 25 a second to 4, against 22 on 0.4.0.
 Locking both rows in one call gets the run through at once, though buyers that take them one by one can then fail as `deadlock`. The test is `quick_work_that_reads_a_counter_and_waits_for_a_buyer_gets_through`.
+
+No design gets such work through. She has read the counter, and gets the seat only after its holder has changed the counter, so she must conflict. Slow work poses a choice: either the sales stop for all of it, or it loses.

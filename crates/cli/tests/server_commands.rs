@@ -162,6 +162,9 @@ async fn metrics_show_a_holds_age_and_count_an_abandoned_one_as_no_expiry() {
     basket.detach(Duration::from_secs(2)).await.unwrap();
     eventually("both show", || metric("lapses_total") == 1 && metric("oldest_hold_age_seconds") >= 2);
     assert_eq!(metric("expiries_total"), 0);
+    let log = || std::fs::read_to_string(&cluster.node(0).log).unwrap();
+    eventually("its end is logged", || log().contains("hold lapsed"));
+    assert!(!log().contains("lease expired"), "it uses up the lines for dead holders");
     forgotten.rollback().await.unwrap();
     eventually("no hold is left", || metric("oldest_hold_age_seconds") == 0);
 }

@@ -174,7 +174,8 @@ pub enum Output {
         reason: AbortReason,
         txn: TxnId,
         name: String,
-        lease_ms: u32,
+        /// `None` for a hold.
+        lease_ms: Option<u32>,
     },
 }
 

@@ -23,7 +23,7 @@ pub enum Need {
     Promise { above: Timestamp, demote: bool },
     /// From its primary, which keeps values for it: has the verdict been carried out?
     Delivery,
-    /// As `Verdict`, which has gone unanswered. No commit below this timestamp can write what the asker has of it.
+    /// As `Verdict`, which has gone unanswered or is about a hold that somebody wants. No commit below this timestamp can write what the asker has of it.
     VerdictSince(New<7, Timestamp>),
 }
 

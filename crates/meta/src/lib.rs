@@ -720,14 +720,16 @@ mod tests {
             meta.flush(&cx).unwrap();
             let leader = meta.leader.as_mut().unwrap();
             let floor = leader.consumers.floor();
-            (floor, leader.snapshot_call(&cx, 0, SnapshotCall::Find(Past::Timestamp(at.unwrap_or(floor)))))
+            let at = at.unwrap_or(floor);
+            (floor, leader.unless_unreadable(at), leader.snapshot_call(&cx, 0, SnapshotCall::Find(Past::Timestamp(at))))
         };
         (1..10).for_each(|secs| _ = report_and_find(secs, Some(Timestamp::NONE)));
-        let (edge, found) = report_and_find(10, None);
+        let (edge, _, found) = report_and_find(10, None);
         assert_eq!(found, Response::Readable(edge));
-        let (floor, found) = report_and_find(11, Some(edge));
+        let (floor, kept, found) = report_and_find(11, Some(edge));
         assert!(floor > edge);
-        assert_eq!(found, Response::Readable(edge));
+        // A second opening could not count on a whole round.
+        assert_eq!((kept, found), (Response::Readable(edge), Response::TooOld));
         assert_eq!(report_and_find(12, Some(edge)).1, Response::TooOld);
     }
 

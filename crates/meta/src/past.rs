@@ -50,13 +50,10 @@ impl Leader {
             SnapshotCall::Vouch(at) => self.vouch_for(at.0),
             SnapshotCall::List => Response::Snapshots(self.safe_point.named.list(owner, &self.timeline)),
         };
-        // One that only a pin keeps is not renewed, or asking again and again would keep it for ever.
-        if let Response::Readable(at) = response
-            && at >= self.consumers.floor()
-        {
-            self.safe_point.await_pin(at);
+        match response {
+            Response::Readable(at) if !self.safe_point.await_pin(at, self.consumers.floor()) => Response::TooOld,
+            response => response,
         }
-        response
     }
 
     fn find_time(&self, wall: u64) -> Response {

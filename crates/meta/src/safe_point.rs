@@ -183,9 +183,17 @@ impl SafePoint {
         Some(Retention { safe_point, snapshots, oldest, verdicts })
     }
 
-    /// Keeps a snapshot that has just been opened for a round, in which its coordinator pins it.
-    pub fn await_pin(&mut self, at: Timestamp) {
-        self.rounds[1] = merge([&self.rounds[1], &Pins { snapshots: vec![at], ..Pins::default() }].into_iter());
+    /// Keeps a snapshot that is being opened for a round, in which its coordinator pins it. Returns false if it cannot.
+    ///
+    /// Below `floor` it is renewed only while somebody keeps it, or asking again and again would keep it for ever.
+    pub fn await_pin(&mut self, at: Timestamp, floor: Timestamp) -> bool {
+        let pins = self.shards.values().map(|report| &report.pins).chain(self.coordinators.heard(0));
+        let kept = pins.flat_map(|pins| &pins.snapshots).copied().chain(self.named.timestamps());
+        let is_kept = at >= floor || { kept }.any(|kept| kept == at);
+        if is_kept {
+            self.rounds[1] = merge([&self.rounds[1], &Pins { snapshots: vec![at], ..Pins::default() }].into_iter());
+        }
+        is_kept || self.rounds[1].snapshots.contains(&at)
     }
 
     /// Whether it stays readable when the safe point has passed it.

@@ -57,7 +57,8 @@ pub enum Event {
         group: GroupId,
         txn: TxnId,
         name: String,
-        lease_ms: u32,
+        /// `None` for a hold.
+        lease_ms: Option<u32>,
     },
     /// A range of the replica's store, or all of it, cannot be read until a peer has supplied it.
     Damaged {

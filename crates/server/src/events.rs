@@ -13,6 +13,8 @@ pub(crate) fn log(event: &Event) {
             AbortReason::Rebooted(_) => {
                 limited!(info, shard = group, %txn, ?name, "hold ended by a reboot of all replicas")
             }
+            // Each line has a limit of its own, so abandoned baskets hide no dead holder.
+            _ if lease_ms.is_none() => limited!(info, shard = group, %txn, ?name, "hold lapsed"),
             _ => limited!(info, shard = group, %txn, ?name, lease_ms, "lease expired"),
         },
         Event::Damaged { .. } => tracing::error!("{event}"),

@@ -12,7 +12,7 @@
 //!
 //! No heartbeat saves a hold, so it gets no grace. A shard may have a million, and one that ends in every tick. So a sweep
 //! takes out the [fixed](Lease::is_fixed) ends of the next seconds, and those need no sweep of their own. If they are many,
-//! they lapse together, in the turn of the renewals.
+//! they [lapse](super::leader) together, in the turn of the renewals. No other lease waits for them.
 
 use super::early_renewals::EarlyRenewals;
 use super::first_copies::FirstCopies;
@@ -48,6 +48,8 @@ const RENEWAL_ENTRY_MS: u64 = 100;
 const RENEWALS_IN_ENTRY: usize = 8_192;
 /// A handoff is near from so long before a lease may end, and for so long after its expiry.
 const NEAR_MS: (u64, u64) = (1_000, 500);
+/// An end is normally logged within this time.
+const BEHIND_MS: u64 = 2 * RENEWAL_ENTRY_MS;
 /// Deadlines are swept no more often than this.
 const SWEEP_MS: u64 = 20;
 /// A fixed end is taken out at least this long beforehand, which is more than any grace, and at most twice as long.
@@ -130,8 +132,20 @@ impl Leases {
         }
     }
 
-    pub fn is_sweeping(&self, now: LeaseTime) -> bool {
-        self.sweep_may_go_on(now) || self.fixed_ends.first().is_some_and(|&(end, _)| end < self.lapse_before(now))
+    pub fn has_lapse(&self, now: LeaseTime) -> bool {
+        self.fixed_ends.first().is_some_and(|&(end, _)| end < self.lapse_before(now))
+    }
+
+    /// The next whose fixed end has passed, unless it has been extended.
+    pub fn next_lapse(&mut self, now: LeaseTime) -> Option<TxnId> {
+        self.has_lapse(now).then(|| self.last_expiry = now)?;
+        self.fixed_ends.pop_first().map(|(_, txn)| txn)
+    }
+
+    /// Whether leases that have ended may have to wait for their turns.
+    pub fn is_behind(&self, now: LeaseTime) -> bool {
+        self.fixed_ends.first().is_some_and(|&(end, _)| end + BEHIND_MS < now)
+            || self.is_sweeping(now) && self.last_sweep + BEHIND_MS < now
     }
 
     /// A live lease never gets that close to its end. So while all are alive, each sweep makes this false for a while.
@@ -145,7 +159,7 @@ impl Leases {
         if self.fixed_ends.len() > MANY_ENDS && is_in_turn { self.turn.1 } else { now }
     }
 
-    fn sweep_may_go_on(&self, now: LeaseTime) -> bool {
+    pub fn is_sweeping(&self, now: LeaseTime) -> bool {
         (self.sweep.is_running() || !self.overdue.is_empty()) && self.horizon(now) > 0
     }
 
@@ -321,26 +335,16 @@ impl Leases {
         }
     }
 
-    /// The next overdue transactions, up to `most`.
+    /// The next overdue transactions, up to `most`, but for those with fixed ends.
     pub fn sweep_step(&mut self, table: &LockTable, now: LeaseTime, most: usize) -> Vec<TxnId> {
-        let before = self.lapse_before(now);
-        let ended = self.fixed_ends.extract_if(..(before, TxnId { coordinator: 0, number: 0 }), |_| true);
-        let mut ended = Vec::from_iter(ended.take(most).map(|(_, txn)| txn));
-        if self.sweep_may_go_on(now) {
-            ended.extend(self.next_overdue(table, now, most));
+        if !self.is_sweeping(now) {
+            return Vec::new();
         }
-        if !ended.is_empty() {
-            self.last_expiry = now;
-        }
-        ended
-    }
-
-    fn next_overdue(&mut self, table: &LockTable, now: LeaseTime, most: usize) -> Vec<TxnId> {
         let horizon = self.horizon(now);
         if self.overdue.is_empty() {
             let mut sweep = std::mem::take(&mut self.sweep);
             sweep.step(table.txns(), |slot| match slot.lease {
-                Some(lease) if horizon > lease.deadline => self.overdue.push(slot.id),
+                Some(lease) if horizon > lease.deadline && !lease.is_fixed() => self.overdue.push(slot.id),
                 Some(lease) => self.expect_end(now, lease, slot.id),
                 None => {}
             });
@@ -350,6 +354,9 @@ impl Leases {
         // A noted heartbeat may have saved one meanwhile.
         let deadlines = next.iter().filter_map(|&txn| Some(table.slot(txn)?.lease?.deadline));
         deadlines.filter(|&deadline| horizon <= deadline).for_each(|deadline| self.expect(deadline));
+        if !next.is_empty() {
+            self.last_expiry = now;
+        }
         next
     }
 }

@@ -29,6 +29,7 @@ mod mvcc;
 mod oldest;
 mod oracle;
 mod outbox;
+mod sharers;
 mod status;
 mod table;
 #[cfg(test)]

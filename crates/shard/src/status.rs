@@ -22,6 +22,7 @@
 //! for a lost verdict, and whoever wants its rows has that asked at once. Those questions [share a budget](HOLD_MS).
 //! Nobody need want the rows of one that [publishes](Publishing), so it is asked about as often as the budget allows, down to a
 //! handoff's pace. The last question, a second before its end, is outside the budget for every hold.
+//! When many end together, [their questions wait](Urgency) for all others, and their primary may put them off.
 //!
 //! Two shards can be cut apart while each keeps a majority. So if a question goes unanswered, the shard's callers
 //! [relay it](super::errands) too, first of all those that wait for the guest's rows or its promise.
@@ -58,6 +59,8 @@ const MOST_LAG_MS: u64 = 4_000;
 const SLOW_MS: u64 = 5_000;
 /// Holds that are in nobody's way are asked about no more often than one in this time, on average.
 const HOLD_MS: u64 = 2;
+/// A counter that refuses somebody has so many of its shares looked at in a tick.
+const SHARES_AT_ONCE: usize = 64;
 /// A new leader asks when its holds end at this pace, so that a question about a lease need not queue behind them all.
 const INHERITED_HOLDS_PER_MS: u64 = 100;
 /// About the most transactions in one message.
@@ -92,6 +95,14 @@ impl Publishing {
     }
 }
 
+/// Due questions are asked in this order.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Urgency {
+    Prompt,
+    /// About a hold that nobody wants.
+    Hold,
+}
+
 struct Guest {
     txn: Txn,
     /// The end of its first lease has been taken into account.
@@ -100,6 +111,8 @@ struct Guest {
     ttl_ms: Option<u32>,
     /// When this leader learnt of that.
     prepared_at: LeaseTime,
+    /// When it is expected to end.
+    ends_at: LeaseTime,
     publishes: bool,
     is_wanted: bool,
     /// When it was last found in somebody's way.
@@ -121,6 +134,7 @@ struct Guest {
     promise: Promise,
     /// That of its entry among the timers. Any other is stale.
     timer: LeaseTime,
+    urgency: Urgency,
 }
 
 struct Promise {
@@ -147,6 +161,7 @@ impl Guest {
             is_watched: false,
             ttl_ms: None,
             prepared_at: 0,
+            ends_at: 0,
             publishes: false,
             is_wanted: false,
             wanted_at: 0,
@@ -160,6 +175,7 @@ impl Guest {
             asked_at: None,
             promise,
             timer: NEVER,
+            urgency: Urgency::Prompt,
         }
     }
 
@@ -175,6 +191,11 @@ impl Guest {
             (None, true) => SLOW_MS,
             (None, false) => NEVER,
         }
+    }
+
+    fn urgency(&self) -> Urgency {
+        let is_prompt = self.ttl_ms.is_none() || self.is_wanted || self.promise.ask_at != NEVER;
+        if is_prompt { Urgency::Prompt } else { Urgency::Hold }
     }
 
     /// It is a hold, and its primary has said that it lasts.
@@ -260,7 +281,8 @@ pub struct Questions {
     shard: GroupId,
     /// Boxed, since the map moves them all when it grows, and a child may inherit hundreds of thousands.
     guests: FxHashMap<TxnId, Box<Guest>>,
-    timers: BinaryHeap<Reverse<(LeaseTime, Timer)>>,
+    /// By [`Urgency`].
+    timers: [BinaryHeap<Reverse<(LeaseTime, Timer)>>; 2],
     /// Those that have entered, by when to look whether they are still here.
     entered: BTreeMap<LeaseTime, Vec<TxnId>>,
     /// Finds the guests of earlier terms.
@@ -269,6 +291,8 @@ pub struct Questions {
     inherited_publishers: u64,
     /// Counters that have refused somebody since the last tick, and whom last.
     short: BTreeMap<Key, Option<Caller>>,
+    /// For those that have many shares, the last that was looked at.
+    last_debtors: BTreeMap<Key, TxnId>,
     pub errands: Errands,
     /// For each shard, when to ask it about deliveries. Any other of its timers is stale.
     deliveries: Vec<LeaseTime>,
@@ -304,9 +328,9 @@ impl Questions {
             edit(guest);
             let latest = now + if guest.is_idle_hold() { round_ms.max(SLOW_MS) } else { SLOW_MS };
             let next = guest.ask_at.min(guest.promise.ask_at).min(latest);
-            if next < guest.timer {
-                guest.timer = next;
-                self.timers.push(Reverse((next, Timer::Guest(txn.primary, txn.id))));
+            if next < guest.timer || guest.urgency() < guest.urgency {
+                (guest.timer, guest.urgency) = (next, guest.urgency());
+                self.timers[guest.urgency as usize].push(Reverse((next, Timer::Guest(txn.primary, txn.id))));
             }
         }
     }
@@ -357,6 +381,7 @@ impl Questions {
     fn note_prepared(&mut self, now: LeaseTime, txn: Txn, ttl_ms: u32, publishing: Publishing) {
         self.edit(now, txn, |guest| {
             (guest.ttl_ms, guest.prepared_at, guest.publishes) = (Some(ttl_ms), now, publishing != Publishing::No);
+            guest.ends_at = now + u64::from(ttl_ms);
         });
         if publishing == Publishing::Change {
             self.wanted(now, txn, None);
@@ -390,12 +415,26 @@ impl Questions {
         self.short.insert(counter.clone(), by);
     }
 
-    pub fn want_debtors(&mut self, now: LeaseTime, state: &State) {
+    /// Returns those that it has looked at. Every guest is asked about by the end of its lease anyway. So a crowd is taken
+    /// in turns, and without the holds that are known to last.
+    pub fn want_debtors(&mut self, now: LeaseTime, state: &State) -> Vec<TxnId> {
+        let mut debtors = Vec::new();
         for (key, by) in std::mem::take(&mut self.short) {
             let Some(counter) = state.counters.get(&key) else { continue };
-            let debtors = counter.shares().filter(|(_, share)| share.debit() > 0);
-            debtors.filter_map(|(&txn, _)| state.table.get(txn)).for_each(|holder| self.wanted(now, holder.txn, by));
+            let is_crowded = counter.shares().len() > SHARES_AT_ONCE;
+            let last = self.last_debtors.remove(&key).filter(|_| is_crowded);
+            let shares = Vec::from_iter(counter.shares_after(last).take(SHARES_AT_ONCE));
+            self.last_debtors.extend(shares.get(SHARES_AT_ONCE - 1).map(|&(&last, _)| (key, last)));
+            for (&txn, _) in shares.into_iter().filter(|(_, share)| share.debit() > 0) {
+                let hold = self.guests.get(&txn).filter(|guest| is_crowded && guest.ttl_ms.is_some());
+                if hold.is_none_or(|hold| hold.ends_at < now + SLOW_MS) {
+                    state.table.get(txn).into_iter().for_each(|holder| self.wanted(now, holder.txn, by));
+                    debtors.push(txn);
+                }
+            }
         }
+        self.last_debtors.retain(|key, _| state.counters.get(key).is_some());
+        debtors
     }
 
     /// Something waits until the holder cannot commit at or below `at` unseen.
@@ -418,8 +457,13 @@ impl Questions {
         if let Some(guest) = self.guests.get_mut(&txn) {
             // An answer that has been on its way for longer than the lease that it speaks of says nothing.
             guest.is_unanswered &= end <= now;
+            guest.ends_at = end;
             guest.route = Some(if guest.lives(now, end, guests) { Route::Leader } else { Route::AllReplicas });
         }
+    }
+
+    pub fn is_unwanted_hold(&self, txn: TxnId) -> bool {
+        self.guests.get(&txn).is_some_and(|guest| guest.urgency() == Urgency::Hold)
     }
 
     pub fn needs_courier(&self, now: LeaseTime, txn: TxnId) -> bool {
@@ -475,7 +519,8 @@ impl Questions {
                 guest.route = Some(Route::EveryWay);
             }
             (guest.ask_at, guest.asked_at, guest.timer, guest.is_unanswered) = (0, None, 0, false);
-            self.timers.push(Reverse((0, Timer::Guest(primary, guest.txn.id))));
+            guest.urgency = guest.urgency();
+            self.timers[guest.urgency as usize].push(Reverse((0, Timer::Guest(primary, guest.txn.id))));
         }
     }
 
@@ -492,7 +537,7 @@ impl Questions {
 
     fn ask_about_deliveries(&mut self, to: GroupId, at: LeaseTime) {
         self.deliveries[to as usize] = at;
-        self.timers.push(Reverse((at, Timer::Deliveries(to))));
+        self.timers[Urgency::Prompt as usize].push(Reverse((at, Timer::Deliveries(to))));
     }
 
     /// That shard has said that it no longer needs so many values. If it may have had more, it is asked again.
@@ -505,7 +550,13 @@ impl Questions {
     pub fn has_work(&self, now: LeaseTime) -> bool {
         self.inherited.is_running()
             || self.entered.first_key_value().is_some_and(|(&at, _)| at <= now)
-            || self.timers.peek().is_some_and(|&Reverse((at, _))| at <= now)
+            || self.most_urgent(now).is_some()
+    }
+
+    /// Of the timers that are due.
+    fn most_urgent(&self, now: LeaseTime) -> Option<Urgency> {
+        let mut kinds = [Urgency::Prompt, Urgency::Hold].into_iter();
+        kinds.find(|&urgency| self.timers[urgency as usize].peek().is_some_and(|&Reverse((at, _))| at <= now))
     }
 
     /// One step's worth of the questions that are due.
@@ -531,11 +582,13 @@ impl Questions {
             self.may_end(now, txn, None);
         }
         let (mut asks, mut work, carried) = (Asks::new(), 0, &graph.state.carried);
-        while let Some(&Reverse((at, timer))) = self.timers.peek().filter(|it| it.0.0 <= now && work < GUESTS_AT_ONCE) {
-            self.timers.pop();
+        while work < GUESTS_AT_ONCE
+            && let Some(urgency) = self.most_urgent(now)
+            && let Some(Reverse((at, timer))) = self.timers[urgency as usize].pop()
+        {
             work += 1;
             match timer {
-                Timer::Guest(_, txn) => self.ask_about_guest(cx, at, txn, graph, parked, &mut asks),
+                Timer::Guest(_, txn) => self.ask_about_guest(cx, (at, urgency), txn, graph, parked, &mut asks),
                 Timer::Deliveries(to) if self.deliveries[to as usize] == at => {
                     self.deliveries[to as usize] = NEVER;
                     for txn in carried.txns(to).take(AT_ONCE) {
@@ -556,13 +609,13 @@ impl Questions {
     fn ask_about_guest(
         &mut self,
         &Context { now, lagging, .. }: &Context,
-        timer: LeaseTime,
+        timer: (LeaseTime, Urgency),
         id: TxnId,
         graph: Graph,
         parked: &Parked,
         asks: &mut Asks,
     ) {
-        let Some(guest) = self.guests.get_mut(&id).filter(|guest| guest.timer == timer) else { return };
+        let Some(guest) = self.guests.get_mut(&id).filter(|it| (it.timer, it.urgency) == timer) else { return };
         let (txn, holder) = (guest.txn, graph.state.table.get(id).filter(|holder| holder.awaits_verdict()));
         if holder.is_none() && graph.queues.waiter(id).is_none() {
             return self.forget(id);
@@ -573,7 +626,7 @@ impl Questions {
         } else if guest.ask_at <= now {
             guest.is_watched = true;
             guest.forget_old_rivals(now, graph);
-            let since = holder.filter(|_| guest.is_unanswered).map(|holder| New(holder.oldest));
+            let since = holder.filter(|_| guest.is_unanswered || guest.is_wanted && guest.ttl_ms.is_some()).map(|holder| New(holder.oldest));
             let need = since.map_or(Need::Verdict, Need::VerdictSince);
             asks.entry((txn.primary, guest.route.unwrap_or(Route::Leader))).or_default().push((id, need));
             guest.is_relayed = std::mem::replace(&mut guest.is_unanswered, true);

@@ -54,3 +54,22 @@ fn a_detach_gives_no_handle_of_a_hold_that_max_hold_has_ended_meanwhile() {
         );
     }
 }
+
+/// journal/bugs/one-try-hides-lapsed-seats.md.
+#[test]
+fn a_seat_whose_basket_lapsed_before_another_did_is_free() {
+    let story = |then: &str| {
+        tell(&format!(
+            "ann: scan seat; bob: lock seat/A1; bob: detach 5s seat/A1=held; cat: lock seat/A2; cat: detach 1s seat/A2=held; {then}"
+        ))
+    };
+    assert!(story("advance 8s; ann: lock seat/A1=free").contains("ann: holds seat/A1"));
+    for call in ["lock seat/A2=free", "take 1 of seat/A2=free", "first of seat/A2=free or seat/A3=taken"] {
+        let told = story(&format!("advance 8s; ann: {call}; locks"));
+        assert!(told.contains("seat/A2: held by ann"), "{told}");
+    }
+    let outdated = story("advance 3s; ann: lock seat/A2=free");
+    assert!(outdated.contains("conflict"), "{outdated}");
+    let without_oracle = story("ann: lock seat/B1; advance 8s; pause meta; ann: lock seat/A2=free; advance 500ms");
+    assert!(without_oracle.contains("conflict"), "{without_oracle}");
+}

@@ -65,7 +65,6 @@ fn quick_work_that_reads_a_counter_and_waits_for_a_buyer_gets_through() {
 }
 
 #[test]
-#[should_panic(expected = "the resumer is the victim")]
 fn a_resumer_gets_a_row_that_a_waiting_retry_has_only_read() {
     let story = |attempt| {
         tell(&format!(
@@ -74,7 +73,7 @@ fn a_resumer_gets_a_row_that_a_waiting_retry_has_only_read() {
         ))
     };
     assert!(story(1).contains("cat: holds seat/A1"));
-    assert!(!story(2).contains("cat: fails (deadlock)"), "the resumer is the victim");
+    assert!(story(2).contains("cat: holds seat/A1"), "the resumer is the victim");
 }
 
 /// journal/outlined-scans.md.
@@ -93,7 +92,6 @@ fn a_hold_that_publishes_guards_no_row_beyond_its_scan() {
 
 /// journal/bugs/leads-of-recorded-histories.md.
 #[test]
-#[should_panic(expected = "she times out")]
 fn a_blind_commit_does_not_wait_for_its_own_first_try() {
     let story = |fault| {
         tell(&format!(
@@ -102,20 +100,5 @@ fn a_blind_commit_does_not_wait_for_its_own_first_try() {
         ))
     };
     assert!(story("").contains("ann: committed"));
-    assert!(!story("hold ann's resolve to order; ").contains("ann: fails (lock timeout)"), "she times out");
-}
-
-/// journal/bugs/one-try-hides-lapsed-seats.md.
-#[test]
-#[should_panic(expected = "she conflicts")]
-fn a_seat_whose_basket_lapsed_before_another_did_is_free() {
-    let locks = |seat| {
-        tell(&format!(
-            "ann: scan seat; bob: lock seat/A1; bob: detach 5s seat/A1=held; cat: lock seat/A2; cat: detach 1s seat/A2=held; \
-            advance 8s; ann: lock {seat}=free"
-        ))
-        .contains(&format!("ann: holds {seat}"))
-    };
-    assert!(locks("seat/A1"));
-    assert!(locks("seat/A2"), "she conflicts");
+    assert!(story("hold ann's resolve to order; ").contains("ann: committed"), "she times out");
 }

@@ -63,7 +63,6 @@ fn two_replicas_serve_in_a_partition_although_one_has_just_been_away() {
 
 /// journal/bugs/lock-first-waits-for-lapsing-baskets.md
 #[test]
-#[should_panic(expected = "the call waits")]
 fn a_lock_first_does_not_wait_for_baskets_that_lapse_while_the_meta_group_is_down() {
     let is_prompt = |publishes: bool| {
         let basket = |n| {
@@ -84,7 +83,6 @@ fn a_lock_first_does_not_wait_for_baskets_that_lapse_while_the_meta_group_is_dow
 
 /// journal/bugs/snapshot-opens-then-too-old.md. His pause stands for a drop at just the wrong moment.
 #[test]
-#[should_panic(expected = "it is too old")]
 fn a_snapshot_stays_readable_although_its_name_is_dropped_as_it_opens() {
     let is_readable = |gap| {
         tell(&format!(

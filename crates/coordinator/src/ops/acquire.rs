@@ -4,9 +4,9 @@
 //! committed state. Either the primary has confirmed that timestamp, which it does only for an undecided
 //! transaction, whose rows were still its own then. Or, in a first call, each shard has covered it by itself.
 //!
-//! If that timestamp is later than the one of earlier plain reads, those are refreshed. If one has changed, the
-//! call starts again as a pinned one, so that the shards refuse or skip exactly the keys with newer commits. The next call
-//! tries anew, since the row may have changed back by then.
+//! If that timestamp is later than the one of earlier plain reads, those are refreshed. If one differs there, it may
+//! have changed back since, so the call tries the present too. If that fails, the call starts again as a pinned one, so that the
+//! shards refuse or skip exactly the keys with newer commits. The next call tries anew.
 //!
 //! A call is all or nothing. A failed first call takes its identity with it, and a later one gives
 //! back each key that it asked for. Values are counted as they arrive, so a call for too many bytes fails
@@ -20,12 +20,19 @@ use super::refresh::Refresh;
 use super::skip::Skip;
 use super::{Advance, Progress, admit, ended, pending};
 use crate::replan::Splits;
+use crate::router::Target;
 use crate::txn::{Closed, Phase, Transaction};
 use crate::world::World;
 use crate::*;
 use leasehold_proto::limits::*;
 use leasehold_proto::*;
 use std::collections::BTreeSet;
+
+/// A call that holds keys which it will probably give back waits no longer for the oracle.
+const ORACLE_PATIENCE: Micros = 250 * MS;
+
+/// Of a call's keys, so many are compared with what was read. That is slow after a long scan.
+const MOST_COMPARED: usize = 8;
 
 /// Where one call leaves the start timestamp.
 #[derive(Clone, Copy)]
@@ -41,6 +48,8 @@ pub(super) struct StartTs {
     pub pinned: bool,
     /// The call takes prelocks.
     prelock: Option<Strength>,
+    /// It has been raised to the present, after a refresh that failed.
+    is_present: bool,
 }
 
 impl StartTs {
@@ -54,6 +63,7 @@ impl StartTs {
             covered,
             pinned,
             prelock: None,
+            is_present: false,
         }
     }
 
@@ -96,6 +106,8 @@ enum Stage {
     Taking,
     Confirming,
     Refreshing(Box<Refresh>),
+    /// Asking for the present timestamp, until then.
+    Dating(Micros),
     /// Reading absent rows as they were when the hold may have read them.
     Recalling(Box<Recall>),
     /// Reading the values that did not fit in the grants.
@@ -275,6 +287,16 @@ impl Acquire {
         if let Stage::Recalling(recall) = &mut self.stage {
             return recall.reply(txn, world, reply);
         }
+        if let Stage::Dating(_) = self.stage {
+            self.stage = match reply.response {
+                Response::Timestamp(at) => {
+                    (self.start.raised, self.start.is_present) = (self.start.raised.max(at), true);
+                    Stage::Taking
+                }
+                _ => Stage::Dating(0),
+            };
+            return;
+        }
         if let Plan::InOrder(plan) = &mut self.plan
             && let Some(result) = plan.listened(&reply)
         {
@@ -326,7 +348,7 @@ impl Acquire {
                 txn.met_holder = true;
                 self.reading.give_up_at = give_up_at;
                 self.reading.failure =
-                    self.reading.failure.take().or(plan.missed(world, reply.group, key, holder).err());
+                    self.reading.failure.take().or(plan.missed(txn, world, reply.group, key, holder).err());
             }
             (Response::Deadlock, Plan::InOrder(plan)) => match plan.start_again_without_prelocks(txn, world) {
                 true => self.reading.give_up_at = give_up_at,
@@ -415,11 +437,16 @@ impl Acquire {
                     world.router.stats.refreshes += 1;
                     self.recall(txn, world);
                 }
-                Progress::Done(false) => {
-                    self.start_again_pinned(txn, world);
-                    return self.advance(txn, world);
+                Progress::Done(false) if self.may_pass_at_present(txn) => {
+                    txn.close_calls(world);
+                    txn.call(world, Target::AnyNode, Request::Timestamp);
+                    self.stage = Stage::Dating(world.now() + ORACLE_PATIENCE);
                 }
+                Progress::Done(false) => return self.start_again_pinned(txn, world),
             }
+        }
+        if let Stage::Dating(until) = self.stage {
+            return if world.now() < until { Ok(Progress::Until(until)) } else { self.start_again_pinned(txn, world) };
         }
         if let Stage::Recalling(recall) = &mut self.stage {
             match recall.advance(txn, world)? {
@@ -442,7 +469,7 @@ impl Acquire {
             Stage::Recalling(recall) => return recall.replan(world, splits),
             Stage::Fetching(read) => return read.replan(world, splits),
             Stage::Taking if closed.any && txn.verdict().is_none() => self.reading.give_up_at = world.give_up_at(),
-            Stage::Taking | Stage::Confirming => return,
+            Stage::Taking | Stage::Confirming | Stage::Dating(_) => return,
         }
         // A shard that chooses among keys may have granted any of them.
         let chooses = !matches!(self.plan, Plan::InOrder(_));
@@ -466,11 +493,22 @@ impl Acquire {
         self.forget_grants(world);
     }
 
-    fn start_again_pinned(&mut self, txn: &mut Transaction, world: &mut World) {
+    /// After a refresh that has failed. Only a call that gets rows moves so far, and those cannot change back while it has them.
+    fn may_pass_at_present(&self, txn: &Transaction) -> bool {
+        let differs = |(key, found): (&Key, &Found)| match (txn.reads.value_of(key), found) {
+            (Some(read), Found::Value(value)) => read != Some(value),
+            (Some(read), found) => read.is_some() != (*found == Found::Omitted),
+            (None, _) => false,
+        };
+        !self.start.is_present && self.granted().next().is_some() && !self.granted().take(MOST_COMPARED).any(differs)
+    }
+
+    fn start_again_pinned(&mut self, txn: &mut Transaction, world: &mut World) -> Advance<()> {
         txn.close_calls(world);
         self.give_back(txn, world);
         self.forget_grants(world);
         (self.start, self.reading.give_up_at) = (StartTs::of(txn, true), world.give_up_at());
+        self.advance(txn, world)
     }
 
     fn forget_grants(&mut self, world: &World) {
@@ -571,9 +609,8 @@ impl Acquire {
 /// A row that differs from what was read would fail the refresh. Its shard can say that sooner, so those who have lost a hot row
 /// leave its line together. A few keys do for that.
 fn expect_as_read(txn: &Transaction, world: &World, keys: &mut [(Key, Expect)]) {
-    const MOST_KEYS: usize = 8;
     if !txn.reads.is_empty() && world.router.map.has(9) {
-        for (key, expect) in keys.iter_mut().filter(|(_, expect)| *expect == Expect::Any).take(MOST_KEYS) {
+        for (key, expect) in keys.iter_mut().filter(|(_, expect)| *expect == Expect::Any).take(MOST_COMPARED) {
             *expect = txn.reads.value_of(key).map_or(Expect::Any, Expect::as_read);
         }
     }

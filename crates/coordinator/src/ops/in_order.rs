@@ -28,6 +28,10 @@ use leasehold_proto::*;
 /// A wait that has run out ends with one more try, whose refusal names the key and its holder. It gets this long.
 const LAST_TRY: Micros = 200 * MS;
 
+/// No wait runs out behind the transaction's own earlier identity. It goes on by this much at a time, and for so long in all. That
+/// lets the shard ask that one's primary, and repeat its question.
+const OVERTIME: (Micros, Micros) = (50 * MS, 1_000 * MS);
+
 /// How often a waiting call asks about the rows that it neither holds nor stands in line for, if it expects something of them.
 /// Their shards say when to ask sooner, unless that word is lost.
 const LISTEN_AGAIN: Micros = 1_000 * MS;
@@ -154,6 +158,7 @@ pub(super) struct InOrder {
     wait_until: Option<Micros>,
     /// Once the wait has run out: when the last try is given up.
     last_try: Option<Micros>,
+    overtime_ends: Option<Micros>,
     /// The transaction holds keys from before this call.
     earlier: bool,
     /// Its last sequence number from before this call.
@@ -167,7 +172,16 @@ impl InOrder {
     pub fn new(world: &World, keys: Vec<(Key, Expect)>, wait: Micros, earlier: bool) -> InOrder {
         let parts = by_shard(world, keys.into_iter(), |(key, _)| key).into_iter().map(Part::new).collect();
         let wait_until = (wait > 0).then(|| world.now().saturating_add(wait));
-        InOrder { parts, prefix: 0, wait_until, last_try: None, earlier, earlier_seq: None, is_blocked: false }
+        InOrder {
+            parts,
+            prefix: 0,
+            wait_until,
+            last_try: None,
+            overtime_ends: None,
+            earlier,
+            earlier_seq: None,
+            is_blocked: false,
+        }
     }
 
     pub fn primary(&self, world: &World) -> Option<GroupId> {
@@ -228,19 +242,30 @@ impl InOrder {
         Some(part.keys[blocked_at].0.clone())
     }
 
-    pub fn missed(&mut self, world: &mut World, shard: GroupId, key: Key, holder: Box<Holder>) -> Result<(), Error> {
+    pub fn missed(
+        &mut self,
+        txn: &Transaction,
+        world: &mut World,
+        shard: GroupId,
+        key: Key,
+        holder: Box<Holder>,
+    ) -> Result<(), Error> {
         world.contention.note(&key);
         let was = self.part(shard).map(|part| {
             part.blocked_at = part.keys.binary_search_by_key(&&key, |(key, _)| key).ok().or(part.blocked_at);
             std::mem::replace(&mut part.state, State::Missed)
         });
-        let holder = Some(holder);
-        match (self.wait_until, &self.last_try) {
+        let (is_own, holder, now) = (txn.discarded == Some(holder.txn), Some(holder), world.now());
+        match (self.wait_until, self.last_try) {
             _ if matches!(was, Some(State::Asking { in_line: true, .. })) => {
                 world.contention.note_full(world.router.now, &key);
                 Err(Error::LockTimeout { key, holder })
             }
             (Some(_), _) => Ok(()),
+            (None, Some(_)) if is_own && now < *self.overtime_ends.get_or_insert(now + OVERTIME.1) => {
+                (self.wait_until, self.last_try) = (Some(now + OVERTIME.0), None);
+                Ok(())
+            }
             (None, Some(_)) => Err(Error::LockTimeout { key, holder }),
             (None, None) => Err(Error::Locked { key, holder }),
         }

@@ -412,7 +412,10 @@ impl Transaction {
     /// Ends an identity that the application has not seen, so that the next call takes a new one.
     pub fn discard_identity(&mut self, world: &mut World) {
         self.abort(world);
-        world.router.stats.restarts += u64::from(self.identity.take().is_some());
+        if let Some(identity) = self.identity.take() {
+            world.router.stats.restarts += 1;
+            self.discarded = Some(identity.txn.id);
+        }
         self.lost = None;
     }
 }

@@ -97,6 +97,8 @@ pub(crate) struct Transaction {
     alive_at: Option<Micros>,
     /// The rollback that a heartbeat's reply has told of.
     pub lost: Option<Verdict>,
+    /// The identity that it had before it started again. A shard may not have heard of that rollback yet.
+    pub discarded: Option<TxnId>,
     /// Its commit has been reported as unknown.
     pub unknown: bool,
     /// The running operation's open calls.
@@ -150,6 +152,7 @@ impl Transaction {
             says_it_is_blind: false,
             alive_at: None,
             lost: None,
+            discarded: None,
             unknown: false,
             calls: SmallVec::new(),
             frozen: false,

@@ -102,6 +102,7 @@ impl Transaction {
             admitted_as: _,
             alive_at: _,
             lost: _,
+            discarded: _,
             unknown: _,
             calls: _,
             unheard: _,

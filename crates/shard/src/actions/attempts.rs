@@ -7,7 +7,7 @@
 //! higher attempt. The counter is short, but by her own reservation, so that is rolled back. Only its primary can do so. If
 //! that is another shard, her new coordinator is told to ask it, and the request waits here for the verdict.
 //!
-//! A later attempt looks at those in its way, so no holder is indexed by run. It does not look again while it stands in line, so
+//! A later attempt looks at those in its way, so only [sharers](crate::sharers) are indexed by run. It does not look again while it stands in line, so
 //! an earlier one that comes for its rows meanwhile is refused.
 
 use super::{Act, Effects, Outcome, Snapshot, counter, validate, verdict};
@@ -62,7 +62,8 @@ pub(super) fn end_earlier(s: &Snapshot, request: &Request, slot: Option<&Slot>, 
 
     let blockers =
         rows.clone().flat_map(|(key, shares)| s.graph().blockers(txn.id, key, shares, s.state.table.find(key)));
-    let holders = blockers.chain(counter::debtors(s, request, txn.id)).filter_map(|it| s.state.table.get(it));
+    let holders =
+        blockers.chain(counter::debtors(s, request, txn.id, own.random)).filter_map(|it| s.state.table.get(it));
     let holder = holders.filter(|it| it.verdict.is_none()).find(|it| is_earlier(it.txn, it.attempt)).map(|it| it.txn);
     let waiter =
         || waiting().find(|it| is_earlier(it.txn, it.terms.attempt) && common_row(it).is_some()).map(|it| it.txn);

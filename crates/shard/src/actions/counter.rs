@@ -149,7 +149,7 @@ pub fn available<'a>(s: &Snapshot, call: &Call, key: &'a Key, fx: &mut Effects<'
     Ok(Response::Available(New(left)).into())
 }
 
-/// Those with a reservation whose primaries do not answer. Pages poll `available`, so this does not walk a crowd of shares to
+/// Those with a reservation whose primaries do not answer. Pages poll a sold-out counter, so this does not walk a crowd of shares to
 /// find a few. Such a primary's question is among the errands within a second of the lease's end.
 fn cut_off_debtors<'s>(s: &'s Snapshot, counter: &'s Counter) -> impl Iterator<Item = TxnId> + 's {
     let errands = &s.questions.errands;
@@ -279,7 +279,8 @@ fn creditors<'k>(s: &Snapshot, claims: impl Iterator<Item = (&'k Key, Claim)>, t
 /// Holds a request back for a moment if it would be refused because of reservations whose primaries do not answer. Its own
 /// coordinator may be the first that can ask them.
 pub fn await_couriers(s: &Snapshot, call: &Call, txn: TxnId) -> Act<()> {
-    await_cut_off(s, call, debtors(s, &call.request, txn))
+    let counters = short_of(s, claims(&call.request), txn);
+    await_cut_off(s, call, counters.flat_map(|counter| cut_off_debtors(s, counter)).take(AWAITED_AT_ONCE))
 }
 
 fn await_cut_off(s: &Snapshot, call: &Call, debtors: impl Iterator<Item = TxnId>) -> Act<()> {
@@ -289,8 +290,9 @@ fn await_cut_off(s: &Snapshot, call: &Call, debtors: impl Iterator<Item = TxnId>
     await_word_of(s, call, debtors.filter(|&it| s.questions.needs_courier(s.cx.now, it)))
 }
 
-/// Those who are subtracting from a counter that has too little for the request.
-pub fn debtors(s: &Snapshot, request: &Request, txn: TxnId) -> impl Iterator<Item = TxnId> {
-    let shares = short_of(s, claims(request), txn).flat_map(Counter::shares);
-    shares.filter(|(_, it)| it.debit() > 0).map(|(&it, _)| it)
+/// The attempts of a run that are subtracting from a counter that has too little for the request.
+pub fn debtors(s: &Snapshot, request: &Request, txn: TxnId, run: u64) -> impl Iterator<Item = TxnId> {
+    short_of(s, claims(request), txn).flat_map(move |counter| {
+        s.sharers.of(run).filter(|&attempt| counter.share(attempt).is_some_and(|share| share.debit() > 0))
+    })
 }

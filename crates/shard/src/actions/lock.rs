@@ -395,7 +395,9 @@ fn take_first<'a>(
         let held = s.state.table.find(key);
         if let Some(blocker) = s.graph().blockers(lock.txn.id, key, false, held).next() {
             fx.in_the_way.push(blocker);
-        } else if let Err(failed @ Outcome::Failed(_)) = taking.add(s, lock, index, held) {
+        } else if !s.state.debts.has(key)
+            && let Err(failed @ Outcome::Failed(_)) = taking.add(s, lock, index, held)
+        {
             return Err(failed);
         }
     }
@@ -407,7 +409,8 @@ fn take_first<'a>(
 fn take_group<'a>(s: &Snapshot, call: &Call, ask: Ask<'a, '_>, groups: &Groups, fx: &mut Effects) -> Act<Taking<'a>> {
     check_holders_are_known(s, ask)?;
     let (lock, mut taking) = (ask.lock, Taking::default());
-    let mut is_ruled_out = vec![false; lock.keys.len()];
+    let is_owed = |key| s.state.debts.has(key) && s.state.table.find(key).is_none();
+    let mut is_ruled_out = Vec::from_iter(lock.keys.iter().map(|(key, _)| is_owed(key)));
     for group in groups.iter() {
         let members = || group.iter().map(|&index| index as usize);
         if members().any(|index| is_ruled_out[index]) {

@@ -20,7 +20,7 @@ pub mod lock;
 mod packed;
 mod prelock;
 mod prewrite;
-mod publish;
+pub mod publish;
 mod read;
 mod release;
 pub mod replay;
@@ -60,6 +60,7 @@ pub struct Snapshot<'a> {
     pub parked: &'a Parked,
     pub timestamps: &'a Timestamps,
     pub questions: &'a Questions,
+    pub sharers: &'a super::sharers::Sharers,
     pub oracle: &'a Oracle,
     pub filled: &'a full_disk::Filled,
     pub withdrawn: &'a Withdrawn,
@@ -68,6 +69,8 @@ pub struct Snapshot<'a> {
     pub charge: &'a Charge,
     /// The number of the leader's entry that has the last split, or zero.
     pub split_entry: u64,
+    /// When the oldest debt arose, on the node's clock.
+    pub owes_since: u64,
 }
 
 #[derive(Default)]
@@ -292,7 +295,7 @@ fn admit<'s>(s: &Snapshot<'s>, call: &Call, fx: &mut Effects) -> Act<Option<&'s 
         detach::follow_turn(s, txn, turn, fx)?;
     }
     attempts::end_earlier(s, request, slot, fx)?;
-    publish::await_debts(s, request)?;
+    publish::await_debts(s, call)?;
     prelock::hold_deltas_back(s, call, fx)?;
     txn.map_or(Ok(()), |txn| counter::await_credits(s, call, txn.id))?;
     txn.map_or(Ok(()), |txn| counter::await_shrinkers(s, call, txn.id))?;

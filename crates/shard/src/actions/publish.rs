@@ -16,9 +16,8 @@ use crate::waits::{Call, Until};
 use leasehold_proto::format::New;
 use leasehold_proto::*;
 
-/// Holds back a request that would lock, prepare or write a key that has a debt. A rival of its holder is blocked as usual.
-pub(super) fn await_debts(s: &Snapshot, request: &Request) -> Act<()> {
-    let Some(txn) = validate::txn_of(request).filter(|_| !s.state.debts.is_empty()) else { return Ok(()) };
+/// Those that a request would lock, prepare or write.
+pub fn keys_of(request: &Request) -> impl Iterator<Item = &[u8]> {
     let (locks, writes) = validate::rows_of(request);
     let (published, packed) = match request {
         Request::Prepare(prepare) => (prepare.published(), None),
@@ -27,12 +26,21 @@ pub(super) fn await_debts(s: &Snapshot, request: &Request) -> Act<()> {
     };
     let keys = locks.iter().map(|(key, _)| key).chain(writes.iter().map(|write| &write.key));
     let keys = keys.chain(published.iter().map(|(key, _)| key)).map(|key| &key[..]);
+    keys.chain(packed.into_iter().flat_map(|packed| packed.rows.keys()))
+}
+
+/// Holds back a request for a key that has a debt. A rival of its holder is blocked as usual.
+///
+/// Among many keys there may always be one. So a request that chooses waits only for the debts that arose until a moment after it
+/// came. The keys of later ones were held at that moment, and it passes over them.
+pub(super) fn await_debts(s: &Snapshot, call @ Call { request, .. }: &Call) -> Act<()> {
+    let Some(txn) = validate::txn_of(request).filter(|_| !s.state.debts.is_empty()) else { return Ok(()) };
+    let chooses = matches!(request, Request::Lock(Lock { wait: Wait::Skip { .. } | Wait::First(_) | Wait::Peek, .. }));
+    let passes_over = chooses && s.owes_since > call.patient_until();
     let is_own = |holder: TxnId| holder == txn.id || s.state.holds.kin(txn.id) == Some(holder);
-    let waits = |key| s.state.debts.has(key) && s.state.table.find(key).is_none_or(|held| is_own(held.holder.txn.id));
-    if keys.chain(packed.into_iter().flat_map(|packed| packed.rows.keys())).any(waits) {
-        return Err(Until::Paid { has_prepared: false }.into());
-    }
-    Ok(())
+    let waits =
+        |key| s.state.debts.has(key) && s.state.table.find(key).map_or(!passes_over, |held| is_own(held.holder.txn.id));
+    if keys_of(request).any(waits) { Err(Until::Paid { has_prepared: false }.into()) } else { Ok(()) }
 }
 
 /// Whether a first detach has nothing new for this shard. Once the hold has had a resumer, it may have withdrawn the rows.

@@ -120,7 +120,15 @@ impl Leader {
                 self.log(txn, change);
                 return self.loaded(txn, at, rows);
             }
-            Change::Share { key, .. } => self.queues.keep(key),
+            Change::Share { key, .. } => {
+                self.queues.keep(key);
+                self.log(txn, change);
+                return self.note_sharer(txn);
+            }
+            Change::Attempt(_) if !self.state.counters.is_empty() => {
+                self.log(txn, change);
+                return self.note_sharer(txn);
+            }
             Change::Unshare { key } => self.queues.released(key),
             Change::Demote => {
                 self.counters.demotions += u64::from(self.state.table.get(txn).is_some_and(|it| it.record.is_some()));
@@ -135,6 +143,10 @@ impl Leader {
             _ => {}
         }
         self.log(txn, change);
+    }
+
+    fn note_sharer(&mut self, txn: TxnId) {
+        self.state.table.get(txn).into_iter().for_each(|holder| self.sharers.note(holder));
     }
 
     fn expect_end(&mut self, cx: &Context, hold: TxnId) {
@@ -163,24 +175,26 @@ impl Leader {
     /// Returns a line for the operator's log, if the transaction did not ask for this.
     fn count_verdict(&mut self, txn: TxnId, verdict: Verdict) -> Option<Output> {
         let Verdict::RolledBack { reason, .. } = verdict else {
-            self.counters.commits += 1;
+            self.counters.commits += u64::from(!txn.is_of_expiry(verdict.timestamp()));
             return None;
         };
         self.counters.rollbacks += 1;
         let is_expiry = matches!(reason, AbortReason::Expired | AbortReason::Rebooted(_));
         let is_unasked = is_expiry || matches!(reason, AbortReason::MaxHold | AbortReason::Aborted);
         let holder = self.state.table.get(txn).filter(|_| is_unasked)?;
-        let counter = if holder.detached().is_some() { &mut self.counters.lapses } else { &mut self.counters.expiries };
+        let is_hold = holder.detached().is_some();
+        let counter = if is_hold { &mut self.counters.lapses } else { &mut self.counters.expiries };
         *counter += u64::from(is_expiry);
         let name = holder.record.as_ref().map(Record::name).unwrap_or_default();
-        Some(Output::Ended { txn, name, lease_ms: holder.txn.lease_ms, reason })
+        Some(Output::Ended { txn, name, lease_ms: (!is_hold).then_some(holder.txn.lease_ms), reason })
     }
 
     /// One step of carrying out a verdict. Another primary's is not logged if its transaction has nothing here.
     fn finish(&mut self, cx: &Context, txn: TxnId, change: &Change) {
         let &Change::Finish { verdict, store_verdict, ref values, keep } = change else { return };
         self.timestamps.raise(verdict.timestamp());
-        let was_decided = self.state.table.get(txn).map(|holder| holder.verdict.is_some());
+        let holder = self.state.table.get(txn).inspect(|holder| self.sharers.forget(holder));
+        let (was_decided, hold) = (holder.map(|holder| holder.verdict.is_some()), self.state.holds.hold_of(txn));
         let mut answers = Vec::new();
         if was_decided != Some(true) {
             self.end_prelocks_at_verdict(cx, txn, verdict, values);
@@ -203,7 +217,7 @@ impl Leader {
                 self.questions.prepared(cx.now, hold.txn, ttl_ms, Publishing::of(&self.state, hold));
             }
             // A hold outlives its time only while it is resumed.
-            self.state.holds.hold_of(txn).into_iter().for_each(|hold| self.expect_end(cx, hold));
+            hold.into_iter().for_each(|hold| self.expect_end(cx, hold));
         }
         if store_verdict || was_decided.is_some() {
             let mut counters = Vec::new();
@@ -212,6 +226,8 @@ impl Leader {
                 counters = self.wanted_counters(txn);
             }
             self.log(txn, change);
+            // It may have inherited shares.
+            hold.into_iter().for_each(|hold| self.note_sharer(hold));
             counters.into_iter().for_each(|(key, version)| self.counter_changed(&key, version, &mut answers));
             self.parked.wake(Event::News(txn));
             let bytes = self.state.carried.memory().total();

@@ -2,7 +2,8 @@
 //!
 //! Invariant: all that is owed for one hold goes in one commit, and a full disk puts none off.
 //!
-//! As for an expiry, that is an ordinary commit on this shard alone. One in each log entry serves all the holds that are ready.
+//! As for an expiry, that is an ordinary commit on this shard alone. One in each log entry serves a step's worth of the holds that
+//! are ready, first those whose keys somebody waits for.
 //! It needs a recent timestamp like any other, but keys wait for it. So if the oracle is silent it goes ahead at the last chance.
 
 use super::Leader;
@@ -41,6 +42,10 @@ impl Leader {
         !self.creditors.is_empty() && self.timestamps.lowest_commit(Timestamp::NONE).is_none()
     }
 
+    pub(super) fn owes_since(&self) -> u64 {
+        self.creditors.front().map_or(0, |first| first.since)
+    }
+
     fn is_due(&self, creditor: &Creditor) -> bool {
         self.oracle.is_recent(creditor.since) || creditor.last_tick <= self.oracle.ticks()
     }
@@ -51,13 +56,27 @@ impl Leader {
         self.timestamps.lowest_commit(Timestamp::NONE)
     }
 
+    /// Where the first creditors stand that are awaited and due, from the back.
+    fn awaited_places(&mut self) -> Vec<usize> {
+        let awaited = std::mem::take(&mut self.awaited_creditors);
+        let due = self.creditors.iter().take_while(|it| !awaited.is_empty() && self.is_due(it));
+        let places = due.enumerate().filter(|(_, it)| awaited.contains(&it.hold)).map(|(place, _)| place);
+        let mut places = Vec::from_iter(places.take(self.step_size()));
+        places.reverse();
+        places
+    }
+
     pub(super) fn pay_step(&mut self, cx: &Context) {
         let Some(at) = self.can_pay(cx).filter(|_| !self.out.is_behind()) else { return };
         let (mut debts, mut work, mut is_dated) = (Vec::new(), 0, true);
-        while work < self.state.table.step_bytes()
-            && let Some(&Creditor { hold, since, .. }) = self.creditors.front().filter(|next| self.is_due(next))
-        {
-            self.creditors.pop_front();
+        let mut awaited = self.awaited_places();
+        while work < self.state.table.step_bytes() {
+            let place = awaited.pop().unwrap_or(0);
+            let Some(&Creditor { hold, since, .. }) = self.creditors.get(place).filter(|next| self.is_due(next)) else {
+                break;
+            };
+            self.creditors.remove(place);
+            awaited.iter_mut().for_each(|later| *later -= 1);
             is_dated &= self.oracle.is_recent(since);
             for (key, debt) in self.state.debts.of(hold) {
                 work += limits::ROW_BYTES + key.len() + debt.value.as_deref().map_or(0, <[u8]>::len);

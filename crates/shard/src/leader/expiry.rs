@@ -256,6 +256,5 @@ impl Leader {
         let values = Values { writes: writes.collect(), ..Values::default() };
         self.note_commit_layout(cx, cx.map.layout.max(self.state.lineage.layout));
         self.change(cx, txn, &Change::Finish { verdict: Verdict::Committed(at), store_verdict: true, values, keep: 0 });
-        self.counters.commits += 1;
     }
 }

@@ -10,6 +10,7 @@ mod errands;
 mod expiry;
 mod freeze;
 mod intake;
+mod lapses;
 #[cfg(feature = "next-format")]
 mod next_format;
 mod packed;
@@ -22,7 +23,7 @@ use super::Result;
 use super::actions::full_disk::Filled;
 use super::actions::inspect::{self, Handoffs};
 use super::actions::verdict::{self, TxnStatus};
-use super::actions::{self, Effects, Outcome, Snapshot, lock, resolve, validate};
+use super::actions::{self, Effects, Outcome, Snapshot, lock, publish, resolve, validate};
 use super::history::{self, Reports};
 use super::inquiries::Inquiries;
 use super::lease::Leases;
@@ -30,6 +31,7 @@ use super::mvcc::overlay::Overlay;
 use super::mvcc::versions::Puts;
 use super::oracle::Oracle;
 use super::outbox::Outbox;
+use super::sharers::Sharers;
 use super::status::{Answers, Questions};
 use super::table::budget::Charge;
 use super::table::effect::Effect;
@@ -49,6 +51,7 @@ use leasehold_machine::prefetch::BATCH;
 use leasehold_machine::retention::Retention;
 use leasehold_proto::format::New;
 use leasehold_proto::*;
+use rustc_hash::FxHashSet;
 use std::collections::VecDeque;
 
 /// What a replica keeps from one term that it leads to the next.
@@ -80,7 +83,9 @@ pub struct Leader {
     listeners: Listeners,
     expectations: Expectations,
     deadlocks: Detector,
+    sharers: Sharers,
     leases: Leases,
+    lapses: lapses::Lapses,
     inquiries: Inquiries,
     questions: Questions,
     answers: Answers,
@@ -88,6 +93,8 @@ pub struct Leader {
     expiry: expiry::Expiry,
     /// In the order in which their debts arose.
     creditors: VecDeque<debts::Creditor>,
+    /// Those of them that a request has waited for since the last payment.
+    awaited_creditors: FxHashSet<TxnId>,
     unsafe_recovery: Option<unsafe_recovery::UnsafeRecovery>,
     splitting: split::Splitting,
     handoffs: Handoffs,
@@ -114,6 +121,7 @@ impl Leader {
             id,
             timestamps: Timestamps::new(&state.header),
             leases: Leases::new(&state, cx),
+            sharers: Sharers::new(&state),
             state,
             overlay: Overlay::default(),
             puts: Puts::default(),
@@ -136,6 +144,8 @@ impl Leader {
             reports: Reports::default(),
             expiry: Default::default(),
             creditors: VecDeque::new(),
+            awaited_creditors: FxHashSet::default(),
+            lapses: Default::default(),
             unsafe_recovery: None,
             splitting: Default::default(),
             handoffs: Handoffs::default(),
@@ -171,6 +181,7 @@ impl Leader {
             parked,
             timestamps,
             questions: &self.questions,
+            sharers: &self.sharers,
             oracle,
             filled: &self.filled,
             withdrawn,
@@ -178,6 +189,7 @@ impl Leader {
             out,
             charge,
             split_entry: self.splitting.entry,
+            owes_since: self.owes_since(),
         }
     }
 
@@ -236,8 +248,11 @@ impl Leader {
         let (outcome, needs, work) = {
             let (waited, snapshot) = (call.waited.take(), self.snapshot(cx));
             let mut effects = Effects::default();
-            let (Ok(outcome) | Err(outcome)) = actions::run(&snapshot, call, waited, &mut effects);
+            let (Ok(mut outcome) | Err(mut outcome)) = actions::run(&snapshot, call, waited, &mut effects);
             let (needs, work) = (snapshot.rows.needed_entry().max(call.needs), snapshot.rows.work());
+            if self.expire_out_of_turn(cx, &effects.in_the_way) {
+                (outcome, effects) = (Until::Again.into(), Effects::default());
+            }
             self.apply_unless_failed(cx, &outcome, &mut effects, call.from);
             if let Outcome::Wait(Until::FirstInLine { .. }) = outcome {
                 effects.in_the_way.iter().for_each(|&txn| self.ask_to_yield(txn));
@@ -341,7 +356,11 @@ impl Leader {
                 Some(Event::News(holder))
             }
             &mut (Until::Verdict(txn) | Until::Detached(txn)) => Some(Event::News(txn)),
-            Until::Paid { .. } => Some(Event::Paid),
+            Until::Paid { .. } => {
+                let debts = &self.state.debts;
+                self.awaited_creditors.extend(publish::keys_of(&call.request).filter_map(|key| debts.hold_of(key)));
+                Some(Event::Paid)
+            }
             &mut Until::EarlierAttempt { txn, .. } => {
                 self.out.send_now([Output::Notice(call.from.caller, Notice::Superseded(txn))]);
                 Some(Event::News(txn.id))
@@ -359,7 +378,7 @@ impl Leader {
             }
             Until::Shown(_) => Some(Event::StoreAdvances),
             Until::Mended => Some(Event::Mended),
-            Until::FirstSlice | Until::NextSlice(_) => None,
+            Until::Again | Until::FirstSlice | Until::NextSlice(_) => None,
         };
         call.waited = Some(until);
         self.parked.park(event, Box::new(call.take()));
@@ -459,6 +478,7 @@ impl Leader {
                 && (lock::awaits_holders(&self.snapshot(cx), *pinned, *start_ts)
                     || keys.iter().any(|(key, _)| self.state.debts.has(key)))
             {
+                self.awaited_creditors.extend(keys.iter().filter_map(|(key, _)| self.state.debts.hold_of(key)));
                 self.queues.defer(txn);
                 continue;
             }
@@ -492,6 +512,7 @@ impl Leader {
                 self.out.reply_now(waiter.reply, Response::Deadlock);
             }
             Some(Remedy::SendToBack(txn)) => self.queues.send_to_back(txn),
+            Some(Remedy::EndPrelocks(txn)) => self.end_prelocks_of(txn),
             _ => {}
         }
     }
@@ -680,7 +701,9 @@ impl Leader {
         self.parked.tick(cx.micros);
         self.oracle.tick(cx.micros);
         self.filled.tick(cx, &mut self.oracle);
-        self.questions.want_debtors(cx.now, &self.state);
+        let debtors = self.questions.want_debtors(cx.now, &self.state);
+        self.expire_out_of_turn(cx, &debtors);
+        self.expire_for_waiters(cx);
         self.parked.wake(Event::AnswerOrTick(self.oracle.ticks()));
         self.deadlocks.tick(Graph { state: &self.state, queues: &self.queues }, cx.now);
         for txn in self.queues.review(cx.now) {
@@ -720,17 +743,18 @@ impl Leader {
     fn lease_step(&mut self, cx: &Context) -> Result {
         let overdue = self.leases.sweep_step(&self.state.table, cx.now, self.step_size());
         overdue.into_iter().for_each(|txn| self.expire(cx, txn));
+        self.lapse_step(cx);
         self.inquire_step(cx)
     }
 
-    fn has_lease_work(&self, now: LeaseTime) -> bool {
-        self.leases.is_sweeping(now) || !self.inquiries.is_empty() || self.questions.has_work(now)
+    fn has_lease_work(&self, cx @ &Context { now, .. }: &Context) -> bool {
+        self.leases.is_sweeping(now) || self.can_lapse(cx) || !self.inquiries.is_empty() || self.questions.has_work(now)
     }
 
-    fn has_background_work(&self, now: LeaseTime) -> bool {
+    fn has_background_work(&self, cx: &Context) -> bool {
         let table = &self.state.table;
         self.expiry.has_more
-            || self.has_lease_work(now)
+            || self.has_lease_work(cx)
             || self.reports.is_sweeping()
             || table.is_indexing()
             || table.decided().is_some()
@@ -812,9 +836,9 @@ impl Leader {
             oracle_ticket,
             more: self.out.wants_flush()
                 || self.parked.has_woken()
-                || self.has_background_work(cx.now)
+                || self.has_background_work(cx)
                 || self.can_pay(cx).is_some(),
-            more_now: self.parked.has_woken() && !self.out.is_full() || self.has_lease_work(cx.now),
+            more_now: self.parked.has_woken() && !self.out.is_full() || self.has_lease_work(cx),
             ..Batch::default()
         }
     }

@@ -49,14 +49,18 @@ impl Leader {
         if self.queues.prelocks().is_empty() {
             return;
         }
-        for key in Vec::from_iter(self.queues.prelocks().of(txn).cloned()) {
-            self.end_prelock_if(&key, |_| true);
-        }
+        self.end_prelocks_of(txn);
         if let Verdict::Committed(_) = verdict {
             let shares = self.state.table.get(txn).map(|holder| holder.counters.clone()).unwrap_or_default();
             for key in shares.iter().map(|key| &key[..]).chain(values.deltas.iter().map(|delta| delta.key)) {
                 self.end_prelock_if(key, |it| cx.micros >= it.since + PATIENCE);
             }
+        }
+    }
+
+    pub(super) fn end_prelocks_of(&mut self, txn: TxnId) {
+        for key in Vec::from_iter(self.queues.prelocks().of(txn).cloned()) {
+            self.end_prelock_if(&key, |_| true);
         }
     }
 

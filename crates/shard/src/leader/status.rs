@@ -47,6 +47,9 @@ impl Leader {
                 }
                 Need::Delivery => Ok(Some(Status::Delivered(self.state.lineage.layout))),
                 Need::Promise { above, demote } => self.promise(cx, txn, above, demote).map(Some),
+                Need::Verdict if let Some(ms) = self.lapse_or_put_off(cx, txn) => {
+                    Ok(Some(Status::OpenUntil(asked_at.saturating_add(ms))))
+                }
                 Need::Verdict => self.verdict_for_shard(cx, txn, asked_at),
                 Need::VerdictSince(since) => match self.verdict_for_shard(cx, txn, asked_at) {
                     Err(StoreError::Hole { .. }) if self.bar(cx, txn, since.0) => Ok(Some(Status::NoneSince(since))),
@@ -118,6 +121,12 @@ impl Leader {
         let mut delivered = Vec::new();
         for (txn, status) in txns {
             match status {
+                Status::Decided(verdict @ Verdict::RolledBack { reason, .. }, _)
+                    if matches!(reason, AbortReason::Expired | AbortReason::MaxHold | AbortReason::Rebooted(_))
+                        && self.questions.is_unwanted_hold(txn) =>
+                {
+                    self.lapse_in_turn(cx, txn, verdict)
+                }
                 Status::Decided(verdict, carried) => {
                     self.act(cx, |s, effects| resolve::from_primary(s, txn, verdict, &carried, effects));
                     if let Verdict::Committed(at) = verdict

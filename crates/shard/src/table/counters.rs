@@ -147,6 +147,10 @@ impl Counter {
         self.shares.iter()
     }
 
+    pub fn shares_after(&self, txn: Option<TxnId>) -> impl Iterator<Item = (&TxnId, &Share)> {
+        self.shares.range((txn.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded))
+    }
+
     pub fn newest(&self) -> Number {
         self.folded
     }
@@ -243,6 +247,10 @@ pub struct CounterTable {
 }
 
 impl CounterTable {
+    pub fn is_empty(&self) -> bool {
+        self.rows.is_empty()
+    }
+
     pub fn get(&self, key: &[u8]) -> Option<&Counter> {
         self.rows.get(key)
     }

@@ -126,6 +126,10 @@ impl Debts {
         self.holds.contains_key(key)
     }
 
+    pub fn hold_of(&self, key: &[u8]) -> Option<TxnId> {
+        self.holds.get(key).copied()
+    }
+
     fn get(&self, key: &[u8]) -> Option<&Debt> {
         self.holds.get_key_value(key).and_then(|(key, &hold)| self.by_hold.get(&(hold, key.clone())))
     }

@@ -4,10 +4,10 @@ use super::*;
 use crate::mvcc::versions::Row;
 use leasehold_proto::format::{New, Since};
 
-const LAPSED: Verdict = Verdict::RolledBack { reason: AbortReason::Expired, floor: Timestamp::NONE };
+pub(super) const LAPSED: Verdict = Verdict::RolledBack { reason: AbortReason::Expired, floor: Timestamp::NONE };
 
 impl Rig {
-    fn prepare_to_publish(&mut self, txn: Txn, key: Key, ttl_ms: u32) {
+    pub(super) fn prepare_to_publish(&mut self, txn: Txn, key: Key, ttl_ms: u32) {
         self.send(1, Request::Lock(self.lock_request(txn, vec![(key.clone(), Expect::Absent)], Wait::No)));
         self.prepare(txn, key, ttl_ms);
     }

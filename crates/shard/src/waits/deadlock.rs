@@ -40,10 +40,14 @@ const MAX_HOPS: u32 = 100_000;
 /// Every search may go on to other shards for this many hops. Half of them go twice as far, a quarter four times, and so on.
 const LEAST_RANGE: u32 = 32;
 
+/// In place of a request's sequence number. The victim is then that transaction's prelocks, which lose nothing.
+const PRELOCKS: u32 = u32::MAX;
+
 /// What a search wants done with a waiter on this shard.
 pub enum Remedy {
     Fail(TxnId),
     SendToBack(TxnId),
+    EndPrelocks(TxnId),
 }
 
 #[derive(Default)]
@@ -75,9 +79,9 @@ fn is_out_of_range(search: &Search) -> bool {
 
 /// The victim is the one that had the fewest ahead of it, and then the youngest. So a request that works its way up
 /// a long queue is not sent to the back by each newcomer. Every search of a cycle picks the same.
-fn consider(search: &mut Search, wait: WaitId, ahead: u32) {
+fn consider(search: &mut Search, wait: WaitId, loss: u32) {
     let rank = |&(loss, wait): &(u32, WaitId)| (std::cmp::Reverse(loss), wait.txn.number, wait.txn.coordinator);
-    search.victim = search.victim.into_iter().chain([(ahead / 2, wait)]).max_by_key(rank);
+    search.victim = search.victim.into_iter().chain([(loss, wait)]).max_by_key(rank);
 }
 
 impl Detector {
@@ -191,12 +195,15 @@ impl Detector {
             }
             (search.hops, search.met_at) = (search.hops + 1, self.shard);
             if let Holding::Earlier(_) = holding {
-                consider(&mut search, wait, waiter.ahead);
+                consider(&mut search, wait, waiter.ahead / 2 + 1);
             }
             let blockers = blockers(graph, &waiter.request, &search);
             self.work += blockers.len().max(waiter.request.keys.len());
-            for Blocker { txn: blocker, is_kept, seq: met_seq } in blockers {
-                let search = Search { met_seq, kept_for: search.kept_for.or(is_kept.then_some(blocker)), ..search };
+            for Blocker { txn: blocker, is_prelock, is_kept, seq: met_seq } in blockers {
+                let mut search = Search { met_seq, kept_for: search.kept_for.or(is_kept.then_some(blocker)), ..search };
+                if is_prelock {
+                    consider(&mut search, WaitId { txn: blocker, seq: PRELOCKS, shard: self.shard }, 0);
+                }
                 match graph.state.table.get(blocker).map(|holder| holder.txn.primary) {
                     _ if graph.queues.waiter(blocker).is_some() => stack.push((search, blocker, is_kept)),
                     Some(primary) if reach == Reach::Everywhere && primary == self.shard => {
@@ -214,6 +221,8 @@ impl Detector {
         if wait.shard != self.shard {
             self.send(wait.shard, Probe::Fail(wait));
             return None;
+        } else if wait.seq == PRELOCKS {
+            return Some(Remedy::EndPrelocks(wait.txn));
         }
         (graph.queues.waiter(wait.txn)?.request.seq == wait.seq).then_some(Remedy::Fail(wait.txn))
     }
@@ -232,6 +241,8 @@ fn may_be_in_cycle(graph: Graph, waiter: &Waiter) -> bool {
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Blocker {
     txn: TxnId,
+    /// It is in the way only by a prelock.
+    is_prelock: bool,
     /// It is in the way only because a key is kept for it.
     is_kept: bool,
     seq: u32,
@@ -247,16 +258,18 @@ fn blockers(graph: Graph, lock: &Lock, search: &Search) -> Vec<Blocker> {
             let prelocked = graph.queues.prelocks().get(key).filter(|it| it.txn == other).map(|it| it.seq);
             let seq = held.or(prelocked).into_iter().chain(graph.share(other, key).map(|share| share.seq)).min();
             let (is_kept, seq) = (seq.is_none(), seq.unwrap_or(u32::MAX));
-            blockers.push(Blocker { txn: other, is_kept, seq });
+            let is_prelock = prelocked.is_some() && held.is_none() && graph.share(other, key).is_none();
+            blockers.push(Blocker { txn: other, is_prelock, is_kept, seq });
             // A hold waits for whatever its resumer does. Only the primary is sure to know the latest.
-            blockers.extend(graph.state.holds.resumer_of(other).map(|txn| Blocker { txn, is_kept, seq: 0 }));
+            let resumer = graph.state.holds.resumer_of(other);
+            blockers.extend(resumer.map(|txn| Blocker { txn, is_prelock: false, is_kept, seq: 0 }));
         }
         let is_own = origin == lock.txn.id || graph.state.holds.kin(origin) == Some(lock.txn.id);
         if !is_own
             && expect.share().is_none()
             && let Some(share) = graph.share(origin, key)
         {
-            blockers.push(Blocker { txn: origin, is_kept: false, seq: share.seq });
+            blockers.push(Blocker { txn: origin, is_prelock: false, is_kept: false, seq: share.seq });
         }
     }
     blockers.sort_unstable();

@@ -90,6 +90,8 @@ pub enum Until {
     Shown(ChangeLog),
     /// A hole in the store that it has met is mended, or turns out to be lost.
     Mended,
+    /// Its turn among the woken. It has met holders whose time was up, and those have just been ended.
+    Again,
     /// Its first slice of the leader's time, for a read that may be long. Any read that is woken takes its turn there too.
     FirstSlice,
     /// Another, for a read that has turned out to be long. These come after the first slices of others.
