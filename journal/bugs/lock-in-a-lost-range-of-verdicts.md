@@ -18,15 +18,11 @@ If no verdict since then can be lost, the primary logs that the transaction is *
 
 **Cost.** Format 7. Whoever wants such a row waits half a second for the repeated question.
 
-**What is left.** These locks still stay until the range is given up:
+**Behind a cut.** If the two shards were cut apart, the locks stayed until that healed, since a question that a client relays had no timestamp. From format 9 on it has, and both ways end in the same two functions.
+`finalize` waits for old clients, which could not decode it. The test is `a_lost_range_of_verdicts_keeps_no_lock_on_a_shard_that_is_cut_off`.
 
-- The primary's leader got the hole with a snapshot, and was elected after the lock was taken. It knows no better bound on what it lost. `a_rebuilt_leader_frees_a_lock_from_before_its_election` is expected to fail.
-- The two shards are cut apart, until that heals. A question that a client relays has no timestamp. `a_lost_range_of_verdicts_keeps_no_lock_on_a_shard_that_is_cut_off` is expected to fail.
-
-Neither fix has been built. These stand in the way:
-
-- The first needs the snapshot's timestamp kept with the hole, across restarts, splits and mends. A bound that is too low frees the locks of a commit.
-- A client decodes what it relays, so one of 0.4.0 could not read a question with a timestamp, and the shard does not know its callers' formats. A mistake there would stop the relaying that sound shards depend on.
+**What is left.** The locks still stay until the range is given up if the primary's leader got the hole with a snapshot, and was elected after the lock was taken. It knows no better bound on what it lost.
+A fix needs the snapshot's timestamp kept with the hole, across restarts, splits and mends, and a bound that is too low frees the locks of a commit. It has not been built. `a_rebuilt_leader_frees_a_lock_from_before_its_election` is expected to fail.
 
 **Why the seeds missed it.** They never damage one range on two replicas.
 

@@ -26,7 +26,7 @@ Those from 40,000,000 to 40,022,699 ran at 4b92809c, and the lower ones at 7e761
 |---|---|---|
 | `sick` 40019254, and 40043232 at 8f70c728 | A live holder loses its lease, although its shard stood still for less than the lease less one interval | The leader's machine died a moment before the last replica paused. The heartbeat in between went only to the leader, and the others get one only an interval later. So the holder had no round trip for longer than its lease. Sending an unanswered heartbeat to the others within 0.1 s would end it, at a cost in messages whenever a leader is slow |
 | `regions` 2002892, 40039857 and 40053070 at 8f70c728, 40058795 at deb4108e, and 1000115, 1000377 and 1000709 at 97008067 | A congested leader is replaced after 0.9 to 1.1 s | Its follower [first tries its own link](../../crates/node/src/raft/congestion.rs), which takes a round trip for each step. Without that, a group would go round links that are all as narrow |
-| `regions` 2000313, 2001974, 40009592, 40041619 at 8f70c728, 40062034 at deb4108e, and 1000404 at 97008067 | A `lock_first` takes 2.0 to 3.5 s | Its groups overlap and span shards, so it needs up to ten calls in a row. Each takes about 0.2 s from the third zone, or through a follower there |
+| `regions` 2000313, 2001974, 40009592, 40041619 at 8f70c728, 40062034 at deb4108e, and 1000404 at 97008067 | A `lock_first` takes 2.0 to 3.5 s | Its groups overlap and span shards, so it needs up to ten calls in a row. Each takes about 0.2 s from the third zone, or through a follower there. [Since fixed](overlapping-groups-take-a-round-each.md) where they expect different things of a key |
 | `regions` 40002349, 40007746, 40031773 at 414a4085, 40033840 at 42fea0c6, and 40023685 on a branch just before 4c76cb8f | A call takes 2.1 to 2.4 s | Its client is cut off from two nodes. It looks for a way to the oracle and to each shard, one after the other. Each search takes 0.4 to 1.3 s, since patience grows with the round trip |
 | `regions` 40033599 at 42fea0c6, 40035312 at fa29d0ef, 40041007 at 8f70c728 | A shard has no leader for 1.0 to 1.1 s | Its zone was cut off just as a node there won an election, or was handed the group. The others first gave that node its time, which has the distance in it |
 | `regions` 40053631 at 8f70c728 | A congested leader is replaced 1.6 s after a cut | Its link had been narrow for 2.5 s when it was cut off from its near follower, which it then reached through the far one. It reported congestion 0.75 s after the cut, and named now one follower as successor, now the other. It stepped down at 1.2 s, and the far one led 0.4 s later. Why each step took so long is not traced |

@@ -171,7 +171,7 @@ fn keyless(txn: Txn) -> Vec<Request> {
             publish: Default::default(),
             nets: Default::default(),
         }),
-        Request::Question { shard: 0, number: 1, txns: vec![txn.id] },
+        Request::Question { shard: 0, number: 1, since: Default::default(), txns: vec![txn.id] },
         Request::Answer(Box::new(CarriedAnswer {
             shard: 0,
             primary: 1,

@@ -87,6 +87,8 @@ pub enum Request {
         /// The shard's, for this errand.
         number: u64,
         txns: Vec<TxnId>,
+        /// For each of them or for none: no commit below this can write what the shard has of it.
+        since: format::Since<9, Vec<Option<Timestamp>>>,
     },
     /// To that shard: [`Response::Done`].
     Answer(Box<CarriedAnswer>),
@@ -323,13 +325,15 @@ pub enum Fate {
     Decided(Verdict, Vec<Mutation>),
     /// It is open, so reads up to this may pass its locks.
     CommitsAbove(Timestamp),
+    /// Its verdict cannot be read. It has none at or above the question's timestamp, and never will.
+    NoneSince(format::New<9, Timestamp>),
 }
 
 impl Fate {
     pub fn timestamp(&self) -> Timestamp {
         match *self {
             Fate::Decided(verdict, _) => verdict.timestamp(),
-            Fate::CommitsAbove(at) => at,
+            Fate::CommitsAbove(at) | Fate::NoneSince(format::New(at)) => at,
         }
     }
 

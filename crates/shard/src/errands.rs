@@ -267,13 +267,15 @@ impl Errands {
         }
     }
 
-    /// Gives out what is due. `ticket` is the shard's latest, and `is_needed` says whether a question is still open.
+    /// Gives out what is due. `ticket` is the shard's latest, and `is_needed` says whether a question is still open. `since`
+    /// gives a question's field of that name.
     pub fn give(
         &mut self,
         now: LeaseTime,
         shards: usize,
         ticket: Ticket,
         is_needed: impl Fn(TxnId) -> bool,
+        since: impl Fn(&[TxnId]) -> Vec<Option<Timestamp>>,
     ) -> Vec<Output> {
         let (mut outputs, groups) = (Vec::new(), self.destinations.len());
         self.destinations.retain(|&to, destination| {
@@ -300,8 +302,8 @@ impl Errands {
                 } else {
                     destination.given.insert(number, now);
                     let mut seen = FxHashSet::default();
-                    let txns = batch.iter().map(|&(_, txn)| txn).filter(|&txn| seen.insert(txn)).collect();
-                    Request::Question { shard, number, txns }
+                    let txns = Vec::from_iter(batch.iter().map(|&(_, txn)| txn).filter(|&txn| seen.insert(txn)));
+                    Request::Question { shard, number, since: format::Since(since(&txns)), txns }
                 };
                 outputs.push(Output::Notice(caller, Notice::Errand(Errand::new(shard, to, request))));
                 if is_courier {

@@ -491,7 +491,7 @@ impl Questions {
         }
     }
 
-    pub fn give_errands(&mut self, cx: &Context, ticket: Ticket) -> Vec<Output> {
+    pub fn give_errands(&mut self, cx: &Context, table: &LockTable, ticket: Ticket) -> Vec<Output> {
         let is_needed = |txn| {
             self.guests.get(&txn).is_some_and(|it| {
                 it.needs_courier(cx.now)
@@ -499,7 +499,10 @@ impl Questions {
                     && !it.is_promise_in_line(cx.now, cx.lagging)
             })
         };
-        self.errands.give(cx.now, cx.map.shards.len(), ticket, is_needed)
+        let since = |txns: &[TxnId]| {
+            txns.iter().take_while(|_| cx.map.has(9)).map(|&txn| table.get(txn).map(|holder| holder.oldest)).collect()
+        };
+        self.errands.give(cx.now, cx.map.shards.len(), ticket, is_needed, since)
     }
 
     /// Its verdict has come.
@@ -626,7 +629,9 @@ impl Questions {
         } else if guest.ask_at <= now {
             guest.is_watched = true;
             guest.forget_old_rivals(now, graph);
-            let since = holder.filter(|_| guest.is_unanswered || guest.is_wanted && guest.ttl_ms.is_some()).map(|holder| New(holder.oldest));
+            let since = holder
+                .filter(|_| guest.is_unanswered || guest.is_wanted && guest.ttl_ms.is_some())
+                .map(|holder| New(holder.oldest));
             let need = since.map_or(Need::Verdict, Need::VerdictSince);
             asks.entry((txn.primary, guest.route.unwrap_or(Route::Leader))).or_default().push((id, need));
             guest.is_relayed = std::mem::replace(&mut guest.is_unanswered, true);

@@ -189,9 +189,8 @@ fn a_coordinator_leaves_a_node_whose_timestamps_keep_coming_late() {
     }
 }
 
-/// An open bug: journal/bugs/seeds-that-fail.md. She reaches only the third zone.
+/// journal/bugs/overlapping-groups-take-a-round-each.md. She reaches only the third zone.
 #[test]
-#[should_panic(expected = "the call is slow")]
 fn a_lock_first_between_distant_zones_is_prompt_although_its_groups_overlap() {
     let is_prompt = |pairs| {
         let pair = |n| format!("seat/{n} order/{n} account/{n}=gold or order/{n} seat/{n}=gold account/{n}");

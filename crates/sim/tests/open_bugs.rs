@@ -101,7 +101,6 @@ fn a_lost_range_of_verdicts_keeps_no_later_lock_on_a_sound_shard() {
 
 /// journal/bugs/lock-in-a-lost-range-of-verdicts.md. Only Bob reaches both shards.
 #[test]
-#[should_panic(expected = "the lock stays")]
 fn a_lost_range_of_verdicts_keeps_no_lock_on_a_shard_that_is_cut_off() {
     let is_freed = |damaged, cut| {
         let told = tell(&format!(

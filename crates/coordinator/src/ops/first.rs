@@ -5,6 +5,7 @@
 //! Groups that follow each other on one shard go in one request, and that shard chooses. Adjacent seats share a tag, so
 //! their call is one round trip. A group that spans shards is tried by itself, on all of them at once, and given back if one
 //! refuses. After that the shards are asked which keys of the next groups are free, so that sold ones cost no round each.
+//! A request has one expectation for each key, so groups that expect different things of a key take a round for each of those.
 
 use super::acquire::StartTs;
 use super::{Advance, Progress, pending};
@@ -13,6 +14,7 @@ use crate::world::World;
 use crate::*;
 use leasehold_proto::limits::{CHUNK_BYTES, MAX_GROUP_BYTES, MAX_GROUP_KEYS, MAX_ITEMS, MAX_REQUEST_KEYS};
 use leasehold_proto::*;
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::ops::Range;
 
@@ -41,8 +43,8 @@ pub(super) struct First {
     groups: Vec<usize>,
     /// Those of the last round. The ones before them have been passed over.
     round: Range<usize>,
-    /// Those before this have been peeked at.
-    peeked: usize,
+    /// By offer.
+    is_peeked: Vec<bool>,
     is_peeking: bool,
     /// The offers in each unanswered request.
     asking: BTreeMap<GroupId, Vec<usize>>,
@@ -66,9 +68,9 @@ impl First {
             groups: groups.collect(),
             shards: offers.keys().map(|key| world.shard_of(key)).collect(),
             is_ruled_out: vec![false; offers.wanted.len()],
+            is_peeked: vec![false; offers.wanted.len()],
             offers,
             round: 0..0,
-            peeked: 0,
             is_peeking: false,
             asking: BTreeMap::new(),
             taken: BTreeMap::new(),
@@ -120,6 +122,7 @@ impl First {
     /// `free` is in order.
     pub fn peeked(&mut self, shard: GroupId, free: &[u32]) {
         for (position, offer) in (0..).zip(self.asking.remove(&shard).unwrap_or_default()) {
+            self.is_peeked[offer] = true;
             self.is_ruled_out[offer] |= free.binary_search(&position).is_err();
         }
     }
@@ -129,7 +132,8 @@ impl First {
     }
 
     pub fn reset(&mut self) {
-        (self.round, self.peeked, self.bytes) = (0..0, 0, 0);
+        (self.round, self.bytes) = (0..0, 0);
+        self.is_peeked.fill(false);
         self.is_ruled_out.fill(false);
         self.asking.clear();
         self.taken.clear();
@@ -168,26 +172,28 @@ impl First {
         let shard = self.shard(self.groups[next]);
         // Groups on many shards would take a round each, as those that span shards do.
         let is_alone = shard.is_none() || self.groups.get(next + 1).is_some_and(|&group| self.shard(group) != shard);
-        self.is_peeking = is_alone && next > 0 && next >= self.peeked && next + 1 < self.groups.len();
+        let is_unknown = self.offers.members(self.groups[next]).iter().any(|&offer| !self.is_peeked[offer]);
+        self.is_peeking = is_alone && next > 0 && is_unknown && next + 1 < self.groups.len();
         let belongs = |group| self.is_peeking || shard.is_some() && self.shard(group) == shard;
         let mut round = Round { requests: BTreeMap::new(), asked: vec![None; self.shards.len()] };
         let (mut end, mut count) = (next, 0);
         for &group in &self.groups[next..] {
             if self.is_open(group) {
-                let members = self.offers.members(group);
+                let mut members = Cow::from(self.offers.members(group));
+                if self.is_peeking {
+                    let is_new =
+                        |&offer: &usize| !self.is_peeked[offer] && round.asked[self.offers.firsts[offer]].is_none();
+                    members.to_mut().retain(is_new);
+                }
                 count += members.len();
-                if end > next && !(belongs(group) && count <= MAX_ITEMS && self.fits(members, &round)) {
+                if end > next && !(belongs(group) && count <= MAX_ITEMS && self.fits(&members, &round)) {
                     break;
                 }
-                self.add(members, &mut round);
+                self.add(&members, &mut round);
             }
             end += 1;
         }
-        if self.is_peeking {
-            (self.round, self.peeked) = (next..next, end);
-        } else {
-            self.round = next..end;
-        }
+        self.round = next..if self.is_peeking { next } else { end };
         for (shard, Asked { offers, groups, .. }) in round.requests {
             let keys = offers.iter().map(|&offer| self.offers.wanted[offer].clone()).collect();
             let wait = if self.is_peeking { Wait::Peek } else { Wait::First(groups.into()) };

@@ -100,6 +100,8 @@ pub struct Effects<'a> {
     pub promised: Option<(TxnId, Timestamp)>,
     /// The oracle has answered this ticket.
     pub stamped: Option<(u64, Timestamp)>,
+    /// A commit below this, whose verdict is lost, may have held any key.
+    pub unknown_holder: Option<Timestamp>,
     pub replay: Option<Replay>,
     pub restoring: Option<Loss>,
     pub withdraws_all: bool,

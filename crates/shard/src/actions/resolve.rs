@@ -7,7 +7,7 @@
 //! rows. Whoever needs one of those waits for it, so nobody sees that the commit is applied in parts.
 
 use super::detach::detaching_resumer;
-use super::verdict::is_stand_in;
+use super::verdict::{is_stand_in, stand_in};
 use super::{Act, Effects, Snapshot, implicit_prepare, validate};
 use crate::Result;
 use crate::table::TxnState;
@@ -60,8 +60,18 @@ pub(super) fn request<'a>(
 pub fn brought<'a>(s: &Snapshot, txn: TxnId, fate: &'a Fate, fx: &mut Effects<'a>) {
     match *fate {
         Fate::Decided(verdict, _) if is_doubtful(s, txn, verdict) => fx.in_the_way.push(txn),
+        Fate::NoneSince(since) if is_doubtful(s, txn, stand_in(since.0)) => fx.in_the_way.push(txn),
         Fate::Decided(verdict, ref values) => from_primary(s, txn, verdict, values, fx),
         Fate::CommitsAbove(at) => fx.promised = Some((txn, at)),
+        Fate::NoneSince(since) => barred(s, txn, since.0, fx),
+    }
+}
+
+/// Its primary says that it has no verdict from `since` on. A deposed leader may have asked, and known of a later arrival.
+pub fn barred(s: &Snapshot, txn: TxnId, since: Timestamp, fx: &mut Effects) {
+    if s.state.table.get(txn).is_some_and(|holder| holder.oldest >= since) {
+        fx.unknown_holder = Some(since);
+        from_primary(s, txn, stand_in(since), &[], fx);
     }
 }
 

@@ -33,6 +33,7 @@ impl Leader {
                 self.emit(Effect::StopTtls(format::New(())));
             }
         }
+        effects.unknown_holder.into_iter().for_each(|below| self.emit(Effect::UnknownHolder(format::New(below))));
         if effects.withdraws_all {
             self.emit(Effect::WithdrawAll(format::New(())));
         }

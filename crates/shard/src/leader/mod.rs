@@ -829,7 +829,7 @@ impl Leader {
         let oracle_ticket = self.oracle.take_ticket(cx.micros);
         self.oracle.ask_through_callers(cx, &self.parked, &self.queues, &mut self.questions.errands);
         if !self.questions.errands.is_empty() {
-            self.out.send_now(self.questions.give_errands(cx, self.oracle.latest_ticket(self.id)));
+            self.out.send_now(self.questions.give_errands(cx, &self.state.table, self.oracle.latest_ticket(self.id)));
         }
         Batch {
             immediate: self.out.take_immediate(),

@@ -83,7 +83,7 @@ impl Leader {
     }
 
     /// For a transaction whose verdict cannot be read. Returns false if it may have one of `since` or later.
-    fn bar(&mut self, cx: &Context, txn: TxnId, since: Timestamp) -> bool {
+    pub(super) fn bar(&mut self, cx: &Context, txn: TxnId, since: Timestamp) -> bool {
         let has_none = self.state.table.get(txn).is_none() && !self.act(cx, |s, _| verdict::may_be_lost(s, txn, since));
         if has_none && !self.state.barred.contains_key(&txn) {
             self.emit(Effect::Bar(New((txn, self.timestamps.max_read_ts()))));
@@ -135,13 +135,7 @@ impl Leader {
                         self.salvage(cx, from, txn, at, &carried)?;
                     }
                 }
-                // A deposed leader may have asked, and known of a later arrival.
-                Status::NoneSince(since)
-                    if self.state.table.get(txn).is_some_and(|holder| holder.oldest >= since.0) =>
-                {
-                    self.emit(Effect::UnknownHolder(since));
-                    self.act(cx, |s, effects| resolve::from_primary(s, txn, verdict::stand_in(since.0), &[], effects));
-                }
+                Status::NoneSince(since) => self.act(cx, |s, effects| resolve::barred(s, txn, since.0, effects)),
                 Status::OpenUntil(end) => self.questions.open_until(cx.now, txn, end),
                 Status::CommitsAbove { at, demoted, has_record } => {
                     if !has_record && self.state.table.get(txn).is_some() {
@@ -155,7 +149,7 @@ impl Leader {
                     self.keep_for_heirs(cx, from, layout, txn)?;
                     delivered.push(txn);
                 }
-                Status::Delivered(_) | Status::NoneSince(_) => {}
+                Status::Delivered(_) => {}
             }
         }
         self.questions.delivered(from, delivered.len());

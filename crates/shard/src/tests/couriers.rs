@@ -8,7 +8,7 @@ fn write(key: impl Into<Key>, bytes: usize) -> Mutation {
 }
 
 pub fn question(txn: TxnId, shard: GroupId) -> Request {
-    Request::Question { shard, number: 0, txns: vec![txn] }
+    Request::Question { shard, number: 0, since: Default::default(), txns: vec![txn] }
 }
 
 /// From shard 1, to the question of that number.
@@ -412,7 +412,10 @@ fn an_answer_ends_once_it_has_many_values() {
         rig.send(1, Request::Commit(Commit { carried, ..rig.commit_request(txn, vec![], false) }));
         rig.settle();
     }
-    rig.send(9, Request::Question { shard: 1, number: 7, txns: txns.map(|txn| txn.id).into() });
+    rig.send(
+        9,
+        Request::Question { shard: 1, number: 7, since: Default::default(), txns: txns.map(|txn| txn.id).into() },
+    );
     let answer = answer_in(&only_reply(&mut rig));
     assert_eq!((answer.number, answer.fates.len(), answer.values().count()), (7, 2, 2));
 }
@@ -423,9 +426,22 @@ fn a_batch_is_bounded_and_may_name_a_transaction_twice() {
     let mut rig = Rig::with_holder(ann);
     let fate = Fate::Decided(Verdict::Committed(rig.timestamp()), vec![write(SEAT, 1)]);
     assert!(rig.refuses(answer(0, vec![(ann.id, fate.clone()); MAX_ASKED + 1])));
-    assert!(rig.refuses(Request::Question { shard: 1, number: 0, txns: vec![unknown.id; MAX_ASKED + 1] }));
+    assert!(rig.refuses(Request::Question {
+        shard: 1,
+        number: 0,
+        since: Default::default(),
+        txns: vec![unknown.id; MAX_ASKED + 1]
+    }));
     // This is not Ann's primary.
-    rig.send(9, Request::Question { shard: 1, number: 0, txns: vec![unknown.id, ann.id, unknown.id] });
+    rig.send(
+        9,
+        Request::Question {
+            shard: 1,
+            number: 0,
+            since: Default::default(),
+            txns: vec![unknown.id, ann.id, unknown.id],
+        },
+    );
     let fates = answer_in(&only_reply(&mut rig)).fates;
     assert!(fates.len() == 2 && fates[0] == fates[1], "{fates:?}");
     rig.send(0, answer(0, vec![(ann.id, fate); 2]));
