@@ -240,3 +240,16 @@ fn a_copy_is_recognised_although_only_the_segments_after_its_last_record_are_put
         assert!(Node::open(root.path()).recovered.is_overwritten);
     }
 }
+
+/// Its marker is a link to a device that has no room.
+#[test]
+fn a_node_goes_on_without_room_for_its_marker() {
+    use std::os::unix::fs::{MetadataExt, symlink};
+    let root = tempfile::tempdir().unwrap();
+    let (mut node, user) = (Node::open(root.path()), root.path().metadata().unwrap().uid());
+    symlink("/dev/full", root.path().join(format!("leasehold-{user}/{:016x}-1", 7))).unwrap();
+    node.disk.set_marker(7, 1, AT);
+    node.disk.set_lease_clock(7, 1, 0, ClockSetting { ms: 1, term: 1, at_micros: 1 });
+    assert_eq!(node.disk.marker(7, 1), None);
+    assert!(!node.events.try_iter().any(|event| matches!(event, Event::Failed(_))));
+}

@@ -11,7 +11,6 @@ mod frozen;
 mod harness;
 mod holes;
 mod model;
-mod open_bugs;
 mod purges;
 mod read_ahead;
 mod sales;
