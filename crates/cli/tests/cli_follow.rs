@@ -111,3 +111,18 @@ fn prune_a_full_target(stop: fn(&mut Talk, &str)) {
     assert!(second.line().starts_with("Following"));
     kept(&site, folder, "seat");
 }
+
+#[test]
+fn a_backup_that_is_cut_off_says_so_and_says_when_it_has_caught_up() {
+    let mut site = Site::start(1, 1);
+    let log = site.folder.path().join("log");
+    let mut command = site.command(&["backup", "--follow", &local(&site, "live")]);
+    command.stderr(std::fs::File::create(&log).unwrap());
+    let mut backup = Talk::start(command);
+    backup.line();
+    site.cluster.pause(0);
+    let says = |words| eventually(|| std::fs::read_to_string(&log).unwrap(), |said| said.contains(words));
+    says("s behind the cluster");
+    site.cluster.resume(0);
+    says("It has caught up.");
+}

@@ -9,17 +9,18 @@
 mod checks;
 mod clocks;
 mod keeper;
+mod lag;
 mod place;
 mod upgrade;
 
 use super::patience::Outage;
 use crate::data::Common;
-use crate::output;
 use crate::target::{patiently, runtime};
 use anyhow::Result;
 use clocks::Dates;
 use futures_util::{StreamExt, stream};
 use keeper::{Cut, Keeper};
+use lag::Lag;
 use leasehold::{Client, Cursor, Error, Watch, WatchOptions};
 use leasehold_backup::clock::Reading;
 use leasehold_backup::{Journal, Location, Manifest, Secret, Segment};
@@ -120,9 +121,14 @@ async fn follow(
 
     let ((cuts, to_list), (rolls, next_journals)) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
     let cutter = Cutter::new(opened.journal.clone(), opened.followed.cursor, cuts);
+    let lag = Lag::new(opened.followed.cursor.complete_through());
     let mut keeper = Keeper::new(db, opened, watch.consumer(), place, settings, rolls);
     keeper.make_room().await?;
-    tokio::try_join!(cutter.run(db, watch, next_journals, stop.subscribe()), keeper.run(to_list, json)).map(drop)
+    let cutting = cutter.run(db, watch, next_journals, stop.subscribe(), &lag);
+    tokio::select! {
+        outcome = async { tokio::try_join!(cutting, keeper.run(to_list, json)) } => outcome.map(drop),
+        never = lag.report() => match never {},
+    }
 }
 
 struct Cutter {
@@ -148,6 +154,7 @@ impl Cutter {
         watch: Watch,
         mut next_journals: mpsc::UnboundedReceiver<Journal>,
         mut stop: tokio::sync::watch::Receiver<()>,
+        lag: &Lag,
     ) -> Result<()> {
         let (dates, mut readings) = Dates::start(db);
         // A stream, so that a slow call is not begun again each time that something else is due.
@@ -157,7 +164,6 @@ impl Cutter {
         let mut syncs =
             interval(if self.journal.archive.store.is_shared() { BETWEEN_BUCKET_SYNCS } else { BETWEEN_SYNCS });
         syncs.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let mut lag = Lag::default();
         loop {
             tokio::select! {
                 Some((batch, cursor)) = batches.next() => {
@@ -167,16 +173,18 @@ impl Cutter {
                         for (key, value) in &committed.writes {
                             self.segment.push(committed.commit_ts, key, value.as_ref(), committed.ttl(key));
                         }
-                        (self.cursor, lag.commits) = (committed.cursor, lag.commits + 1);
+                        self.cursor = committed.cursor;
+                        lag.advance(self.cursor.complete_through(), 1);
                         if self.segment.is_full() {
                             self.cut(None).await;
                             syncs.reset();
                         }
                     }
                     self.cursor = cursor;
+                    lag.advance(cursor.complete_through(), 0);
                 }
                 Some(reading) = readings.recv() => {
-                    lag.note(reading, self.cursor);
+                    lag.hear_oracle(reading.at);
                     self.readings.push(reading);
                 }
                 Some(next) = next_journals.recv() => self.cut(Some(next)).await,
@@ -206,27 +214,5 @@ impl Cutter {
             next,
             _room: room,
         });
-    }
-}
-
-/// Says how far behind the cluster the backup is, while that is far.
-#[derive(Default)]
-struct Lag {
-    commits: u64,
-    /// When it last said so, in the oracle's seconds.
-    said_at: Option<u64>,
-}
-
-impl Lag {
-    const WORTH_SAYING_SECS: u64 = 10;
-
-    fn note(&mut self, reading: Reading, cursor: Cursor) {
-        let [now, reached] = [reading.at, cursor.complete_through()].map(|at| at.tick() / 1_000_000);
-        if now < reached + Lag::WORTH_SAYING_SECS {
-            self.said_at.take_if(|_| now <= reached + 1).inspect(|_| output::note("It has caught up."));
-        } else if self.said_at.is_none_or(|said| now >= said + Lag::WORTH_SAYING_SECS) {
-            self.said_at = Some(now);
-            output::note(format_args!("{} s behind the cluster, after {} commits", now - reached, self.commits));
-        }
     }
 }
