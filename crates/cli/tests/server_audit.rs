@@ -312,6 +312,30 @@ fn what_a_command_or_the_rust_client_refuses_by_itself_has_its_line() {
     assert!(!shop.node().text().contains(SECRET));
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn the_use_of_anothers_snapshot_or_consumer_is_recorded_under_its_caller() {
+    let shop = Shop::open();
+    let snapshot = shop.client("ann").await.snapshot().await.unwrap();
+    snapshot.keep("midnight", None).await.unwrap();
+    let (at, address) = (snapshot.timestamp(), shop.cluster.gateway().unwrap().address.clone());
+    assert!(shop.client("seats").await.drop_snapshot_at("midnight".into(), at, at).await.is_err());
+    shop.node().has(json!({"certificate": "seats", "result": "forbidden"}));
+    let mut seats = gateway_client(&address, &shop.folder("seats")).await.unwrap();
+    let request = api::DropSnapshotRequest { name: "midnight".into(), timestamp: Some(at.0), heard: None };
+    assert!(seats.drop_snapshot(request).await.is_err());
+    shop.gateway().has(json!({"certificate": "seats", "act": "drop_snapshot", "result": "forbidden"}));
+
+    issue(&shop.dir.path().join("certs"), &["--role", "client", "--name", "mailer"]);
+    let mut watches = Vec::new();
+    for name in ["client", "mailer"] {
+        let mut gateway = gateway_client(&address, &shop.folder(name)).await.unwrap();
+        let watch = gateway.subscribe(api::Subscription { name: "outbox".into(), ..Default::default() }).await;
+        watches.push(watch.unwrap().into_inner());
+        watches.last_mut().unwrap().message().await.unwrap();
+    }
+    shop.gateway().has(json!({"certificate": "mailer", "act": "watch", "result": "forbidden"}));
+}
+
 #[test]
 fn floods_are_counted_in_few_lines_and_hide_no_command() {
     const CALLS: u64 = 20_000;
@@ -378,6 +402,42 @@ fn a_file_of_its_own_is_private_can_be_rotated_and_misses_nothing_while_it_canno
     let said =
         refusal(&["node", "--dir", &shop.path("plain"), "--listen", &free_address(), "--audit-log", &shop.path("a")]);
     assert!(said.contains("--audit-log needs --tls"), "{said}");
+}
+
+fn with_audit_log(prepare: impl FnOnce(&Path)) -> Shop {
+    Shop::with(|dir, options| {
+        prepare(&dir.join("audit"));
+        Options { node_args: vec![format!("--audit-log={}/audit", dir.display())], ..options }
+    })
+}
+
+#[test]
+fn a_blocked_trail_is_reported_and_its_last_lines_go_to_standard_error() {
+    use rustix::fs::{CWD, FileType, Mode, OFlags};
+    let mut pipe = None;
+    let mut shop = with_audit_log(|path| {
+        rustix::fs::mknodat(CWD, path, FileType::Fifo, Mode::RWXU, 0).unwrap();
+        let pipe = pipe.insert(rustix::fs::open(path, OFlags::RDWR | OFlags::NONBLOCK, Mode::empty()).unwrap());
+        while rustix::io::write(&pipe, &[b'\n'; 4096]).is_ok() {}
+    });
+    shop.ok("ann", &["delete", "account/bob"]);
+    eventually("it has said so", || shop.node().text().contains("cannot write the audit trail"));
+    shop.cluster.terminate(0).unwrap();
+    shop.node().has(json!({"audit": 1}));
+    shop.node().has(json!({"certificate": "ann", "act": "commit", "keys": ["account/bob"]}));
+}
+
+#[test]
+fn an_act_is_not_glued_to_half_a_line_and_status_is_no_act() {
+    let half = r#"{"audit":7,"ti"#;
+    let mut shop = with_audit_log(|path| fs::write(path, half).unwrap());
+    shop.ok("ann", &["status"]);
+    shop.cluster.terminate(0).unwrap();
+    let text = fs::read_to_string(shop.path("audit")).unwrap();
+    let (first, rest) = text.split_once('\n').unwrap();
+    assert_eq!(first, half);
+    let acts = Vec::from_iter(rest.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()));
+    assert!(!acts.is_empty() && acts.iter().all(|line| line["certificate"] != "ann"), "{rest}");
 }
 
 #[test]

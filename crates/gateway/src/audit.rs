@@ -5,7 +5,7 @@
 use crate::api::{self, response::Kind};
 use crate::encoded::Encoded;
 use leasehold::{HoldHandle, Token};
-use leasehold_service::audit::{Act, Entry, Who};
+use leasehold_service::audit::{Act, Entry, Who, is_anothers_name};
 use std::sync::Arc;
 use tonic::{Code, Status, Streaming};
 
@@ -53,7 +53,7 @@ impl Audit {
 
 /// An act that has no entry gets a line only if it was refused.
 pub fn end(who: Option<&Arc<Who>>, entry: Option<Entry>, name: &'static str, result: &str, message: &str) {
-    if result == FORBIDDEN {
+    if result == FORBIDDEN || is_anothers_name(message) {
         entry.or_else(|| Some(Act::new(name).begin(who?))).into_iter().for_each(|entry| entry.refuse(message));
     } else {
         entry.into_iter().for_each(|entry| entry.end(result));

@@ -5,7 +5,7 @@
 
 use leasehold_proto::format::New;
 use leasehold_proto::*;
-use leasehold_service::audit::Act;
+use leasehold_service::audit::{Act, is_anothers_name};
 
 pub const WATCH: &str = "watch";
 pub const OK: &str = "ok";
@@ -31,6 +31,8 @@ fn of_request(request: &Request) -> Option<Act> {
         Request::Command(command) => of_command(command),
         Request::Abort { txn } => about("abort", *txn),
 
+        // `status` reads this, which is no application's row.
+        Request::Get(it) if it.keys == [RESTORE_MARKER] => return None,
         Request::Get(it) => get(it),
         Request::Scan(it) => scan(it),
         Request::Available(New(key)) => Act::new("available").keys([key]),
@@ -148,6 +150,7 @@ pub fn answer(response: &Response) -> Answer<'_> {
         Forbidden(New(reason)) => return Answer::Refused(reason),
         BeyondPrefixes => return Answer::Refused("the certificate does not cover all the keys of that hold"),
         OtherOwner(_) => return Answer::Refused("the consumer belongs to another certificate"),
+        Invalid(why) if is_anothers_name(why) => return Answer::Refused(why),
         Queued { .. } | Noted => return Answer::Later,
 
         Decided(Verdict::Committed(_)) => "committed",
