@@ -60,6 +60,7 @@ tests:
     input_series:
       - { series: 'leasehold_leader{instance="db1",group="1"}', values: 1x5 stale }
       - { series: 'leasehold_leader{instance="db2",group="2"}', values: 1x15 stale }
+      - { series: 'leasehold_shards{instance="db2"}', values: 1x15 stale }
       - { series: 'leasehold_lapses_total{instance="db2",group="2"}', values: 0+60x15 stale }
     promql_expr_test:
       - expr: count by (alertname, group) (ALERTS{alertstate="firing"})
@@ -130,3 +131,82 @@ tests:
         eval_time: 76h
         exp_samples:
           - { labels: '{instance="db1"}', value: 1 }
+
+  # db1 is well. The disk of db2 hangs, and db3 has been moved. One gateway refuses, and the other did so for a minute.
+  - interval: 1m
+    input_series:
+      - { series: 'leasehold_disk_hung_seconds{instance="db1"}', values: 0x20 }
+      - { series: 'leasehold_disk_hung_seconds{instance="db2"}', values: 0+60x20 }
+      - { series: 'leasehold_throttling{instance="db1"}', values: 0x12 1 0x7 }
+      - { series: 'leasehold_throttling{instance="db3"}', values: 1x20 }
+      - { series: 'leasehold_zone_differs{instance="db1"}', values: 0x20 }
+      - { series: 'leasehold_zone_differs{instance="db3"}', values: 1x20 }
+      - { series: 'leasehold_leader{instance="db1",group="0"}', values: 1x20 }
+      - { series: 'leasehold_overloaded{instance="db1"}', values: 0x20 }
+      - { series: 'leasehold_refusals_total{instance="db1",group="0"}', values: 7x20 }
+      - { series: 'leasehold_refusals_total{instance="db3",group="1"}', values: 0+600x20 }
+      - { series: 'leasehold_gateway_errors_total{instance="gw1",kind="overloaded"}', values: 0+180000x20 }
+      - { series: 'leasehold_gateway_errors_total{instance="gw2",kind="overloaded"}', values: 0x13 180000x7 }
+      - { series: 'leasehold_gateway_errors_total{instance="gw2",kind="locked"}', values: 0+180000x20 }
+      - { series: 'leasehold_caller_certificate_expiry_timestamp_seconds{instance="db1"}', values: 9000000x20 }
+      - { series: 'leasehold_caller_certificate_expiry_timestamp_seconds{instance="db2"}', values: 86400x20 }
+      - { series: 'leasehold_gateway_caller_certificate_expiry_timestamp_seconds{instance="gw1"}', values: 86400x20 }
+      - { series: 'leasehold_audit_delay_seconds{instance="db1"}', values: 0x20 }
+      - { series: 'leasehold_audit_delay_seconds{instance="db2"}', values: 0+60x20 }
+      - { series: 'leasehold_gateway_audit_delay_seconds{instance="gw1"}', values: 0+60x20 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{alertname="LeaseholdDiskHung",instance="db2"}', value: 1 }
+          - { labels: '{alertname="LeaseholdOverloadedLeader",instance="db3"}', value: 1 }
+          - { labels: '{alertname="LeaseholdZoneDiffers",instance="db3"}', value: 1 }
+          - { labels: '{alertname="LeaseholdRefusingTransactions",instance="db3"}', value: 1 }
+          - { labels: '{alertname="LeaseholdRefusingTransactions",instance="gw1"}', value: 1 }
+          - { labels: '{alertname="LeaseholdCallerCertificateExpiring",instance="db2"}', value: 1 }
+          - { labels: '{alertname="LeaseholdCallerCertificateExpiring",instance="gw1"}', value: 1 }
+          - { labels: '{alertname="LeaseholdAuditTrailBlocked",instance="db2"}', value: 1 }
+          - { labels: '{alertname="LeaseholdAuditTrailBlocked",instance="gw1"}', value: 1 }
+      - expr: ALERTS{alertstate="firing",instance="gw2"}
+        eval_time: 20m
+        exp_samples: []
+
+  # db2 still runs 0.5.0. db3 is cut off in group 0, has no replica of group 1, and restarts in group 2.
+  - interval: 1m
+    input_series:
+      - { series: 'leasehold_replicas{instance="db1"}', values: 3x20 }
+      - { series: 'leasehold_leader{instance="db1",group="0"}', values: 1x20 }
+      - { series: 'leasehold_ready{instance="db1",group="0"}', values: 1x20 }
+      - { series: 'leasehold_has_leader{instance="db1",group="0"}', values: 1x20 }
+      - { series: 'leasehold_has_leader{instance="db2",group="0"}', values: 1x20 }
+      - { series: 'leasehold_ready{instance="db1",group="1"}', values: 1x20 }
+      - { series: 'leasehold_has_leader{instance="db1",group="1"}', values: 1x20 }
+      - { series: 'leasehold_has_leader{instance="db2",group="1"}', values: 1x20 }
+      - { series: 'leasehold_ready{instance="db1",group="2"}', values: 1x20 }
+      - { series: 'leasehold_has_leader{instance="db1",group="2"}', values: 1x20 }
+      - { series: 'leasehold_has_leader{instance="db2",group="2"}', values: 1x20 }
+      - { series: 'leasehold_ready{instance="db3",group="0"}', values: 0x20 }
+      - { series: 'leasehold_has_leader{instance="db3",group="0"}', values: 1x20 }
+      - { series: 'leasehold_ready{instance="db3",group="2"}', values: 1x13 0 0 1x5 }
+    promql_expr_test:
+      - expr: count by (alertname, group) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{alertname="LeaseholdReplicaMissing",group="0"}', value: 1 }
+          - { labels: '{alertname="LeaseholdReplicaMissing",group="1"}', value: 1 }
+
+  # After 5 minutes a cluster of one shard is restored in place of one of two. After 40 its shard has no leader.
+  - interval: 1m
+    input_series:
+      - { series: 'leasehold_shards{instance="db1"}', values: 2x5 1x45 }
+      - { series: 'leasehold_leader{instance="db1",group="meta"}', values: 1x50 }
+      - { series: 'leasehold_leader{instance="db1",group="0"}', values: 1x40 0x10 }
+      - { series: 'leasehold_leader{instance="db1",group="1"}', values: 1x5 }
+    promql_expr_test:
+      - expr: ALERTS{alertstate="firing"}
+        eval_time: 35m
+        exp_samples: []
+      - expr: count by (alertname, group) (ALERTS{alertstate="firing"})
+        eval_time: 45m
+        exp_samples:
+          - { labels: '{alertname="LeaseholdGroupWithoutLeader",group="0"}', value: 1 }

@@ -16,13 +16,37 @@ groups:
         annotations:
           summary: "No node of the cluster answers. Run leasehold status."
 
-      # A group whose replicas are all down has no series, and so is known only from the past.
+      # A group whose replicas are all down has no series, and so is known only from the past. That may have been a larger cluster's.
       - alert: LeaseholdGroupWithoutLeader
-        expr: max by (group) (last_over_time(leasehold_leader[1d])) * 0 unless on (group) leasehold_leader == 1
+        expr: |
+          max by (group) (leasehold_leader) == 0
+            or (max by (group) (last_over_time(leasehold_leader[1d])) * 0 unless on (group) leasehold_leader
+              unless on () count(count by (group) (leasehold_leader)) > max(leasehold_shards))
         for: 30s
         labels: { severity: critical }
         annotations:
           summary: "Group {{ $labels.group }} has no leader, and does not serve. Run leasehold status."
+
+      # A node of 0.5.0 has only the second metric.
+      - alert: LeaseholdReplicaMissing
+        expr: sum by (group) (leasehold_ready or leasehold_has_leader) < scalar(max(leasehold_replicas))
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "Group {{ $labels.group }} is down to {{ $value }} ready replicas. Stop no node, and run leasehold status."
+
+      - alert: LeaseholdDiskHung
+        expr: leasehold_disk_hung_seconds > 30
+        labels: { severity: critical }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has stopped syncing. Run leasehold status."
+
+      - alert: LeaseholdZoneDiffers
+        expr: leasehold_zone_differs == 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} runs in another zone than the cluster knows. Run leasehold status."
 
       - alert: LeaseholdFrequentElections
         expr: max by (group) (increase(leasehold_elections_total[10m])) > 10
@@ -90,6 +114,22 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses new transactions. Send less, or add nodes."
 
+      # Coordinators refuse most transactions themselves, before a node hears of them. Only a gateway counts those.
+      - alert: LeaseholdOverloadedLeader
+        expr: avg_over_time(leasehold_throttling[5m]) > 0.5
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps holding its clients back, and they refuse what does not fit. Check its link, its processor and its followers."
+
+      - alert: LeaseholdRefusingTransactions
+        expr: |
+          sum by (instance) (rate(leasehold_gateway_errors_total{kind="overloaded"}[2m]) or rate(leasehold_refusals_total[2m])) > 1
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps refusing calls as overloaded. The errors name the cause."
+
       - alert: LeaseholdSlowCommits
         expr: histogram_quantile(0.99, sum by (instance, le) (rate(leasehold_commit_seconds_bucket[5m]))) > 0.25
         for: 10m
@@ -130,6 +170,20 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "The certificate of {{ $labels.instance }} expires within 30 days. Renew it."
+
+      - alert: LeaseholdCallerCertificateExpiring
+        expr: |
+          (leasehold_caller_certificate_expiry_timestamp_seconds
+            or leasehold_gateway_caller_certificate_expiry_timestamp_seconds) - time() < 30 * 86400
+        labels: { severity: warning }
+        annotations:
+          summary: "A certificate that is used at {{ $labels.instance }} expires within 30 days. The log there names it. Renew it, and revoke the old one."
+
+      - alert: LeaseholdAuditTrailBlocked
+        expr: (leasehold_audit_delay_seconds or leasehold_gateway_audit_delay_seconds) > 30
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot write its audit trail. Check the file's disk, or whatever reads it."
 
       - alert: LeaseholdOldHold
         expr: max by (group) (leasehold_oldest_hold_age_seconds) > 2 * 3600

@@ -1,11 +1,14 @@
-# A moved node keeps its old zone
+# A moved node kept its old zone in silence
 
-**Open. Found by** an independent tester (a model), on real processes of 0.5.0.
+**Found by** an independent tester (a model), on real processes of 0.5.0.
 
-A node was started with another `--zone`. Nothing was logged, and `status` showed the old zone and called the cluster healthy. Losing the real zone then stopped 6 of 12 shards. Repeating `add-node` corrects it.
+A node was started with another `--zone`. Nothing was logged, and `status` showed the old zone and called the cluster healthy. Losing the real zone then stopped 6 of 12 shards.
 
-**Cause.** A zone reaches the map only through `init` and `add-node`, and `status` prints the map's.
+**Cause.** A zone reaches the map only through `init` and `add-node`, and nothing compared it with the node's flag.
 
-**A possible fix.** Have the node report its zone, and the map follow it.
+**Fix.** `status` is unhealthy, names both zones and gives the command. The node logs it at its start, and `LeaseholdZoneDiffers` fires. `add-node` says that it has changed the zone. A node that is started with no `--zone` keeps the one that it has.
 
-**Test.** `known_issues.status_shows_the_zone_that_a_node_has_moved_to`.
+**Rejected.** Letting the map follow the flag. A mistyped zone counts as a new one, so two of a shard's replicas could move into one real zone, and nothing would be left to compare. Giving up a zone also works by clearing it in the map.
+Refusing to start would turn that typo into an outage, and stop an upgrade at any node that had moved earlier.
+
+**Test.** `a_node_that_has_moved_to_another_zone_is_named_until_it_is_added_again`.

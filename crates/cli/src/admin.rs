@@ -142,7 +142,10 @@ fn add(dialler: &Dialler, address: &str) -> Result<String> {
         return Ok(format!("{address} takes the place of the node that had its address: see `leasehold status`."));
     }
     // Only now, since the map that was read may not show a drain yet.
-    if is_member {
+    if is_member && listed.is_some_and(|node| node.zone != status.zone) {
+        let zone = if status.zone.is_empty() { "no zone".into() } else { format!("zone {}", spell(&status.zone)) };
+        return Ok(format!("{address} is now in {zone}. Replicas may move: see `leasehold status`."));
+    } else if is_member {
         return Ok(format!("{address} is in the cluster already."));
     }
     Ok(format!("Added {address}. Replicas move to it in the background: see `leasehold status`."))
@@ -165,6 +168,8 @@ fn await_drain(dialler: &Dialler, node: NodeId, address: &str) -> Result<()> {
         let left = Vec::from_iter(survey.map.groups().filter(|&group| survey.map.replicas(group).contains(&node)));
         if left.is_empty() {
             return Ok(());
+        } else if survey.map.node(node).is_some_and(|it| !it.draining) && moved_at.elapsed() > STARTING {
+            bail!("the drain has been called off by `leasehold add-node {address}`");
         } else if let Some(zone) = survey.map.deserted_zone(node).filter(|_| moved_at.elapsed() > STARTING) {
             bail!("{address} is being drained, but its replicas cannot move. {}", zones::deserted(zone, address));
         }

@@ -5,6 +5,8 @@ mod cli_support;
 use cli_support::{Site, Talk, eventually};
 use leasehold_check::chaos::machines::take_markers;
 use leasehold_local::{Flow, Options};
+use leasehold_proto::{Command, META, Request, Response};
+use std::time::Duration;
 
 #[test]
 fn a_machine_is_replaced_and_the_rows_stay() {
@@ -246,4 +248,27 @@ fn a_client_that_was_idle_while_every_node_was_replaced_finds_the_new_ones() {
     run(&site, "add-node", &old.address);
     eventually(|| site.run(&["status"]), |ran| ran.code == 0);
     idle.ok(&["get seat"]);
+}
+
+/// The only node that could take the replicas never answers, so the drain waits.
+#[test]
+fn a_drain_that_is_called_off_says_so() {
+    let site = Site::start(3, 1);
+    let endpoints = site.cluster.endpoints();
+    let address = format!("127.0.0.1:{}", leasehold_local::free_ports(1).unwrap()[0]);
+    let add = Request::Command(Command::AddNode { address, zone: String::new() }.into());
+    let open = |node: &String| leasehold_net::Session::open(node, None, Duration::from_secs(30)).unwrap();
+    eventually(
+        || endpoints.iter().any(|node| open(node).call(META, add.clone()).unwrap() == Response::Done),
+        |&done| done,
+    );
+    let old = endpoints[0].clone();
+    let log = site.folder.path().join("log");
+    let mut command = site.command(&["drain-node", &old]);
+    command.stderr(std::fs::File::create(&log).unwrap());
+    let _drain = Talk::start(command);
+    let says = |words| eventually(|| std::fs::read_to_string(&log).unwrap(), |said| said.contains(words));
+    says("left on");
+    site.ok(&["add-node", &old]);
+    says("has been called off");
 }

@@ -184,6 +184,19 @@ fn a_listed_certificate_is_refused_whatever_form_its_list_has() {
 }
 
 #[test]
+fn a_certificate_ends_no_later_than_its_intermediate_authority() {
+    // The root has 30 days, and the intermediate authority 9.
+    let own = OwnAuthority::new();
+    own.issue("sub", "leaf", "-days 90");
+    let leaf = leasehold_net::Tls::load(own.0.path().join("leaf")).unwrap().own();
+    let warning = leaf.authority_warning().unwrap();
+    assert!(
+        leaf.expiry_warning().is_none() && (8..=9).any(|days| warning.ends_with(&format!(" {days} days"))),
+        "{warning}"
+    );
+}
+
+#[test]
 fn a_list_that_has_dropped_an_entry_holds_up_no_revocation_and_no_renewal() {
     let own = OwnAuthority::new();
     ["retired", "stolen", "renewed"].iter().for_each(|name| own.issue("root", name, ""));

@@ -451,12 +451,13 @@ fn an_ending_certificate_is_reported_and_renewed_without_a_restart() {
         let flags = ["status", "--endpoints", &cluster.node(0).address, "--tls"];
         String::from_utf8(run(&[&flags[..], &[certs.join(name).to_str().unwrap()]].concat()).stdout).unwrap()
     };
-    let days_left = || {
+    let days_in = |metric| {
         let page = https_get(&metrics, load(&certs, "monitor").client_config(), "/metrics");
-        let value = page.lines().find_map(|line| line.strip_prefix("leasehold_certificate_expiry_timestamp_seconds "));
+        let value = page.lines().find_map(|line| line.strip_prefix(metric));
         let now = std::time::UNIX_EPOCH.elapsed().unwrap().as_secs_f64();
         ((value.unwrap().parse::<f64>().unwrap() - now) / 86_400.0).round()
     };
+    let days_left = || days_in("leasehold_certificate_expiry_timestamp_seconds ");
     let report = status("checkout");
     for warning in [r#""brief" expires in 4 days"#, r#""checkout" expires in 2 days"#] {
         assert!(report.contains(warning), "{report}");
@@ -470,6 +471,14 @@ fn an_ending_certificate_is_reported_and_renewed_without_a_restart() {
     assert_eq!(days_left(), 5.0);
     take("renewed", "key.pem");
     eventually("it has looked by itself", || days_left() == 730.0);
+    let callers_days_left = || days_in("leasehold_caller_certificate_expiry_timestamp_seconds ");
+    let report = status("operator");
+    assert!(report.contains(r#""checkout" expires in 2 days"#) && !report.contains("brief"), "{report}");
+    assert_eq!(callers_days_left(), 3.0);
+    server_support::issue(&certs, &["--revoke", "checkout"]);
+    std::fs::copy(certs.join("revoked.pem"), certs.join("node/revoked.pem")).unwrap();
+    hang_up(cluster.node(0).pid);
+    eventually("nobody uses the application's any more", || callers_days_left() == 730.0);
     assert!(status("operator").contains("is healthy"));
 
     let mut anonymous = (*load(&certs, "monitor").client_config()).clone();

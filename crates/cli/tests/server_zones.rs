@@ -116,3 +116,32 @@ fn init_gives_each_of_seven_nodes_two_shards_to_lead() {
     };
     assert!(map.nodes.iter().all(|node| map.shards.iter().filter(|replicas| replicas[0] == node.id).count() == 2));
 }
+
+#[test]
+fn a_node_that_has_moved_to_another_zone_is_named_until_it_is_added_again() {
+    let (dir, address, metrics) = (tempfile::tempdir().unwrap(), free_address(), free_address());
+    let start = |flags: &[&str]| {
+        let mut command = std::process::Command::new(BINARY);
+        command.args(["node", "--cores", "1", "--listen", &address, "--metrics", &metrics]).args(flags);
+        command.arg("--dir").arg(dir.path().join("node")).stdout(Stdio::null());
+        command.stderr(std::fs::File::create(dir.path().join("log")).unwrap());
+        Process::spawn(command).unwrap()
+    };
+    let says = |line: &[&str], words: &str| {
+        String::from_utf8(run(&[line, &["--endpoints", &address]].concat()).stdout).unwrap().contains(words)
+    };
+    let differs = |flag| http_get(&metrics, "/metrics").contains(&format!("\nleasehold_zone_differs {flag}\n"));
+    let first = start(&["--zone", "cellar"]);
+    assert!(run(&["init", "--nodes", &address, "--shards", "1", "--replicas", "1"]).status.success());
+    drop(first);
+    let unnamed = start(&[]);
+    eventually("it keeps its zone", || says(&["status"], "is healthy") && says(&["status"], "cellar") && differs(0));
+    drop(unnamed);
+
+    let _moved = start(&["--zone", "annex"]);
+    let warning = "runs with --zone annex, but replicas are placed as if it were in zone cellar";
+    eventually("it is named", || says(&["status"], warning) && differs(1));
+    eventually("it logs that", || std::fs::read_to_string(dir.path().join("log")).unwrap().contains("\"cellar\""));
+    eventually("it is added again", || says(&["add-node", &address], "is now in zone annex"));
+    eventually("all is well", || says(&["status"], "is healthy") && differs(0));
+}

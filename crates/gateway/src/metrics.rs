@@ -31,6 +31,7 @@ impl Metrics {
         }
         let registry = Registry::new_custom(Some("leasehold_gateway".into()), None)?;
         leasehold_service::security::register_expiry(&registry, tls)?;
+        leasehold_service::audit::register_delay(&registry)?;
         let counter = |name: &str, help: &str| add(&registry, IntCounter::new(name, help)?);
         let histogram = |name: &str, help: &str| {
             let options = HistogramOpts::new(name, help).buckets(exponential_buckets(25e-5, 2.0, 18)?);

@@ -57,6 +57,11 @@ impl Watch {
         self.left.iter().filter(|&(_, &until)| micros < until).map(|(&id, _)| id).collect()
     }
 
+    /// A move to that node has been stuck.
+    pub fn shun(&mut self, micros: u64, node: NodeId) {
+        self.left.insert(node, micros + RESPITE);
+    }
+
     /// `last` has the slowest first. Returns the moves that it has begun.
     pub fn review(&mut self, micros: u64, map: &mut ClusterMap, usage: &Usage, last: &[LastFollower]) -> Vec<Move> {
         let (watched, before) = (std::mem::take(&mut self.since), map.moves.len());

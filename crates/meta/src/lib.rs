@@ -256,6 +256,7 @@ impl Meta {
         };
         let is_calm = leader.calm.review(micros, &leader.map, health, delays);
         let mut watch = std::mem::take(&mut leader.last_follower);
+        health.stuck.iter().for_each(|&(_, node)| watch.shun(micros, node));
         watch.note_starved(micros, &delays.starved);
         let begun = leader.change_map(|map| {
             let mut begun = watch.review(micros, map, usage, last);

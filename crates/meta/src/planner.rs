@@ -28,11 +28,13 @@ const SHORTLIST: usize = 4;
 /// What the meta leader's node has heard of the others.
 #[derive(Clone, Default, PartialEq)]
 pub struct Health {
-    /// They get no new replica.
+    /// They get no new replica. A node whose disk hangs is among them.
     pub silent: Vec<NodeId>,
     /// Those of them that have been silent for so long that their replicas are rebuilt elsewhere.
     pub dead: Vec<NodeId>,
-    /// Replicas have lately left them for being slow. They get only those that cannot wait.
+    /// The shards whose moves have made no progress for about as long, each with its newcomer.
+    pub stuck: Vec<(GroupId, NodeId)>,
+    /// Replicas have lately left them for being slow or stuck. They get only those that cannot wait, and have no other place.
     pub slow: Vec<NodeId>,
     /// See [`crate::calm`].
     pub is_calm: bool,
@@ -196,7 +198,12 @@ impl Hosts {
                 rank < (clashes, disk, zone, 0) || rank < (clashes, disk, zone, load) && !counts_wait()
             };
             let better = self.shortlist.iter().filter(fits).filter(|to| repairing || is_better(to));
-            better.min_by_key(|to| (room >= to.space.spare, with_twins(from, to)))
+            better.min_by_key(|to| {
+                let (clashes, disk, zone, twins, load) = with_twins(from, to);
+                // A missing replica does not queue for the emptiest node while another could take it.
+                let must_queue = health.dead.contains(&from.id) && to.arriving >= MAX_ARRIVING;
+                (room >= to.space.spare, clashes, to.is_slow, disk, zone, must_queue, twins, load)
+            })
         };
         let (from, to) = if repairing {
             let need = |host: &Host| (health.dead.contains(&host.id), host.draining, is_crowded(host, host));
@@ -230,11 +237,11 @@ impl Host {
 /// The moves that have `arrived` may wait for an operator, so they hold up no other group's.
 pub fn plan(map: &mut ClusterMap, health: &Health, usage: &Usage, arrived: &[Move]) {
     let epoch = map.epoch + 1;
-    // A node that is drained may answer and yet take no copy, as when its disk hangs.
     let is_drained = |id| map.node(id).is_some_and(|node| node.draining);
     // An earlier release planned those, and so does a cluster until it has its third zone.
     let crowds = |it: &Move| map.zone_clashes(it.to, &staying_replicas(map, it.group)) > 0 && map.keeps_zones_apart();
-    let is_doomed = |it: &Move| it.from != it.to && (health.dead.contains(&it.to) || is_drained(it.to) || crowds(it));
+    let cannot_end = |it: &Move| health.dead.contains(&it.to) || health.stuck.contains(&(it.group, it.to));
+    let is_doomed = |it: &Move| it.from != it.to && (cannot_end(it) || is_drained(it.to) || crowds(it));
     let moves = map.moves.iter().map(|&it| if is_doomed(&it) { Move { from: it.to, epoch, ..it } } else { it });
     map.moves = moves.collect();
     let (mut hosts, most) = (Hosts::new(map, health, usage, arrived), map.moves.len() + MOVES_IN_PASS);
@@ -556,6 +563,18 @@ mod tests {
         moved(&mut map, late_report);
         settle(&mut map, &health);
         assert!(map.groups().all(|group| map.replicas(group).len() == 3) && held(&map, 4) == 0);
+    }
+
+    #[test]
+    fn a_dead_nodes_replicas_do_not_queue_for_the_emptiest_node_but_a_drained_ones_do() {
+        for (is_dead, at_once) in [(true, 2 * MAX_ARRIVING), (false, MAX_ARRIVING)] {
+            let mut map = cluster(&["a", "b", "c", "c"], 24);
+            add(&mut map, "c");
+            command(&mut map, Command::Drain { node: 3 }).unwrap();
+            let dead = Vec::from_iter(is_dead.then_some(3));
+            plan(&mut map, &Health { silent: dead.clone(), dead, ..Health::default() });
+            assert_eq!(map.moves.iter().filter(|it| it.from == 3).count(), at_once);
+        }
     }
 
     #[test]

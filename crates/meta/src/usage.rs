@@ -6,7 +6,7 @@ use leasehold_machine::timing::MS;
 use leasehold_proto::format::Since;
 use leasehold_proto::{GroupId, MAX_SHARDS, NodeId};
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 /// A node that has not reported a shard for this long no longer counts as its leader.
 const LIFE: u64 = 2_500 * MS;
@@ -16,6 +16,7 @@ const SETTLING: u64 = 10_000 * MS;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Report {
+    /// A node whose disk hangs offers none.
     pub space: Option<Space>,
     pub shards: Vec<(GroupId, Weight)>,
 }
@@ -37,11 +38,16 @@ pub struct Weight {
     pub calls_per_sec: u32,
     /// Its commits are slow, and this is the only follower that answers. Or it is busy, and both followers are starved.
     pub held_up_by: Since<8, Option<NodeId>>,
+    /// A move's newcomer that is being filled, and a number that changes whenever it takes more.
+    pub filling: Since<9, Option<(NodeId, u64)>>,
 }
 
 #[derive(Default)]
 pub struct Usage {
     disks: BTreeMap<NodeId, Space>,
+    hung: BTreeSet<NodeId>,
+    /// When each shard's [`Weight::filling`] last changed, while it has one.
+    filled_at: BTreeMap<GroupId, u64>,
     /// With who said so, and when.
     shards: BTreeMap<GroupId, (Weight, NodeId, u64)>,
     /// Each node that has not reported since another took a shard over from it, that other, and when that was.
@@ -51,8 +57,14 @@ pub struct Usage {
 impl Usage {
     pub fn hear(&mut self, micros: u64, from: NodeId, Report { space, shards }: Report) {
         self.disks.extend(space.map(|space| (from, space)));
+        _ = if space.is_some() { self.hung.remove(&from) } else { self.hung.insert(from) };
         self.heirs.extract_if((from, 0)..=(from, NodeId::MAX), |_, _| true).for_each(drop);
         for (shard, weight) in shards.into_iter().filter(|&(shard, _)| shard < MAX_SHARDS) {
+            if weight.filling.0.is_none() {
+                self.filled_at.remove(&shard);
+            } else if weight.filling != self.weight(shard).filling {
+                self.filled_at.insert(shard, micros);
+            }
             let earlier = self.shards.insert(shard, (weight, from, micros)).filter(|&(_, leader, _)| leader != from);
             self.heirs.extend(earlier.map(|(_, leader, _)| ((leader, from), micros)));
         }
@@ -83,6 +95,19 @@ impl Usage {
     pub fn held_up(&self, micros: u64) -> impl Iterator<Item = (GroupId, NodeId)> {
         let recent = self.shards.iter().filter(move |&(_, &(.., at))| micros < at + LIFE);
         recent.filter_map(|(&shard, (weight, ..))| Some((shard, weight.held_up_by.0?)))
+    }
+
+    /// For another node than this one, as of its last report.
+    pub fn has_hung_disk(&self, node: NodeId) -> bool {
+        self.hung.contains(&node)
+    }
+
+    /// The shards whose leaders have reported no progress for so long, each with its newcomer.
+    pub fn stuck(&self, micros: u64) -> impl Iterator<Item = (GroupId, NodeId)> {
+        self.filled_at.iter().filter_map(move |(&shard, &since)| {
+            let (weight, _, reported_at) = self.shards[&shard];
+            Some((shard, weight.filling.0.filter(|_| reported_at >= since + micros)?.0))
+        })
     }
 
     pub fn disks_known(&self) -> usize {

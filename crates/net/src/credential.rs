@@ -38,7 +38,8 @@ pub struct Credential {
     pub serial: String,
     pub access: Access,
     pub expires: SystemTime,
-    /// Known only of a process's own certificate. rustls ignores an authority's end, but other TLS libraries do not.
+    /// The first end among its intermediate authorities and, for a process's own certificate, its root. rustls ignores a
+    /// root's end, but other TLS libraries do not.
     pub authority_expires: Option<SystemTime>,
     /// The names and addresses under which it may accept connections.
     pub hosts: Vec<String>,
@@ -76,6 +77,19 @@ impl Credential {
         })
     }
 
+    /// Of a certificate that is followed by those of its intermediate authorities.
+    pub(crate) fn of_chain(chain: &[CertificateDer]) -> Result<Credential, Box<dyn std::error::Error>> {
+        let (own, issuers) = chain.split_first().ok_or("there is no certificate")?;
+        let ends = issuers.iter().filter_map(|it| Certificate::from_der(it).ok());
+        let authority_expires = ends.map(|it| it.tbs_certificate().validity().not_after.to_system_time()).min();
+        Ok(Credential { authority_expires, ..Credential::read(own)? })
+    }
+
+    /// When it or one of its authorities expires.
+    pub fn ends(&self) -> SystemTime {
+        self.authority_expires.map_or(self.expires, |authority| authority.min(self.expires))
+    }
+
     /// Whether a running process can go on under it, and still be reached.
     pub(crate) fn check_replaces(&self, old: &Credential) -> Result<(), String> {
         if (self.access.role, &self.access.permissions) != (old.access.role, &old.access.permissions) {
@@ -102,13 +116,18 @@ impl Credential {
 
     /// Such as `certificate "checkout" expires in 3 days`, once it is time to renew it.
     pub fn expiry_warning(&self) -> Option<String> {
-        Some(format!("certificate {:?} {}", self.name, notice(self.expires)?))
+        expiry_warning(&self.name, self.expires)
     }
 
     /// The same for its authority.
     pub fn authority_warning(&self) -> Option<String> {
         Some(format!("certificate authority {}", notice(self.authority_expires?)?))
     }
+}
+
+/// As [`Credential::expiry_warning`].
+pub fn expiry_warning(name: &str, expires: SystemTime) -> Option<String> {
+    Some(format!("certificate {name:?} {}", notice(expires)?))
 }
 
 fn notice(expires: SystemTime) -> Option<String> {

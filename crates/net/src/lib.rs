@@ -14,7 +14,7 @@ mod tls;
 pub use access::{Access, Role};
 pub use address::{BadAddress, parse_address};
 pub use clock::BootInstant;
-pub use credential::{CertificateName, Credential};
+pub use credential::{CertificateName, Credential, expiry_warning};
 pub use names::Names;
 pub use routes::{BadRoute, ROUTES_VARIABLE, Routes};
 pub use rustls;

@@ -13,7 +13,7 @@ use super::transport::message::{Leadership, Part};
 use leasehold_machine::timing::MS;
 use leasehold_meta::Health;
 use leasehold_meta::split::cut_off_shard;
-use leasehold_meta::usage::Usage;
+use leasehold_meta::usage::{Report, Usage};
 use leasehold_proto::*;
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -33,6 +33,12 @@ const CENSUS_INTERVAL: u64 = 500 * MS;
 /// A new leader tells the nodes that have sent its own node work for a leader within this time.
 pub(super) const CONTACT_LIFE: u64 = 10_000 * MS;
 
+/// A disk hangs once a write has waited for so many seconds in which no other was synced.
+const HANG_SECS: u64 = 5;
+
+/// A move is stuck after `dead_after_ms` without progress, but no sooner than this. Its copy would begin anew.
+const LEAST_STANDSTILL_MS: u64 = 30_000;
+
 #[derive(Default)]
 pub(super) struct Greetings {
     /// The neighbours, and any other node that has just been heard.
@@ -48,6 +54,9 @@ pub(super) struct Greetings {
     /// Its own, and on a node with a meta replica everybody's.
     pub usage: Usage,
     pub next_census: u64,
+    /// As of the last second, and for how many it has been the same.
+    syncing_after: Option<u64>,
+    stalled_secs: u64,
 }
 
 #[derive(Default)]
@@ -56,6 +65,8 @@ struct Peer {
     silent_secs: u64,
     /// The same, if what another node has relayed counts too.
     unreachable_secs: u64,
+    /// The seconds for which it has said that its disk hangs, and this node's has not.
+    hung_secs: u64,
     heard: bool,
     /// Of the map that it had when it was last heard.
     shown_epoch: u64,
@@ -98,13 +109,19 @@ impl Greetings {
     }
 
     /// Called every second.
-    fn survey(&mut self, dead_after_ms: u64) -> Health {
-        let mut health = Health::default();
+    fn survey(&mut self, dead_after_ms: u64, syncing_after: Option<u64>) -> Health {
+        let before = std::mem::replace(&mut self.syncing_after, syncing_after);
+        self.stalled_secs = if before.is_some() && before == syncing_after { self.stalled_secs + 1 } else { 0 };
+        let stuck = self.usage.stuck(dead_after_ms.max(LEAST_STANDSTILL_MS) * MS).collect();
+        let mut health = Health { stuck, ..Health::default() };
         self.peers.retain(|id, _| self.neighbours.binary_search(id).is_ok());
         for (&id, peer) in &mut self.peers {
-            if !peer.heard || peer.has_fallen_silent() {
+            // Disks that hang together, as on shared storage, have not died one by one.
+            let hangs_alone = self.usage.has_hung_disk(id) && self.stalled_secs < HANG_SECS;
+            peer.hung_secs = if hangs_alone { peer.hung_secs + 1 } else { 0 };
+            if !peer.heard || peer.has_fallen_silent() || peer.hung_secs > 0 {
                 health.silent.push(id);
-                health.dead.extend((peer.silent_secs * 1_000 >= dead_after_ms).then_some(id));
+                health.dead.extend((peer.silent_secs.max(peer.hung_secs) * 1_000 >= dead_after_ms).then_some(id));
             }
             peer.silent_secs += 1;
             peer.unreachable_secs += 1;
@@ -124,6 +141,11 @@ pub(super) fn host_of(map: &ClusterMap, node: NodeId) -> Option<&str> {
 }
 
 impl Node {
+    /// For how long the disk has hung, or zero. Only the first reactor knows.
+    pub fn disk_hung_secs(&self) -> u64 {
+        Some(self.greetings.stalled_secs).filter(|&secs| secs >= HANG_SECS).unwrap_or(0)
+    }
+
     /// On the first reactor, for each message from a node of the map.
     pub(super) fn heard_from(&mut self, from: NodeId, epoch: u64) {
         let peer = self.greetings.peers.entry(from).or_default();
@@ -175,7 +197,7 @@ impl Node {
         if !self.io.place.is_first() {
             return;
         }
-        let health = self.greetings.survey(self.io.tuning.dead_after_ms);
+        let health = self.greetings.survey(self.io.tuning.dead_after_ms, self.io.disk.syncing_after());
         let is_gone = |id: &NodeId| self.greetings.peers[id].unreachable_secs * 1_000 > self.io.tuning.dead_after_ms;
         *self.io.dead.lock().unwrap() = health.dead.iter().copied().filter(is_gone).collect();
         self.run_planner(&health);
@@ -217,7 +239,9 @@ impl Node {
             self.io.send(to, Part::Leaders(led.clone()));
             self.seek_if_silent(to);
             if self.io.map.meta.contains(&to) {
-                self.io.send(to, Part::Usage(self.greetings.usage.report_of(self.io.now, own).into()));
+                let Report { space, shards } = self.greetings.usage.report_of(self.io.now, own);
+                let space = space.filter(|_| self.disk_hung_secs() == 0);
+                self.io.send(to, Part::Usage(Box::new(Report { space, shards })));
             }
             // Meta replicas hear everything first-hand.
             if leads_meta && !self.io.map.meta.contains(&to) {

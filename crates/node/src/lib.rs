@@ -212,6 +212,8 @@ impl Node {
             replicas: self.replicas.values().map(|replica| replica.status(&self.io)).collect(),
             distances: format::Since(distances.collect()),
             misplaced: format::Since(misplaced.collect()),
+            disk_hung_secs: format::Since(if self.io.map.has(9) { self.disk_hung_secs() } else { 0 }),
+            expiring: format::Since::default(),
         }
     }
 

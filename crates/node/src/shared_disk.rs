@@ -60,6 +60,12 @@ impl SharedDisk {
         }
     }
 
+    /// The last write that is synced, while any reactor waits for a later one.
+    pub fn syncing_after(&self) -> Option<u64> {
+        let Inner { last, marked, .. } = &*self.lock();
+        (*marked < last.sequence).then_some(*marked)
+    }
+
     /// The next start has no proof, even if the machine does not boot.
     pub fn void_marker(&self, (cluster, node): (u64, NodeId)) {
         let Inner { disk, marked, .. } = &mut *self.lock();

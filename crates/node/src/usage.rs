@@ -2,6 +2,7 @@
 
 use super::health::Delay;
 use super::io::Io;
+use super::replica::Replica;
 use super::transport::message::Part;
 use super::{GREETING, Node};
 use leasehold_machine::timing::MS;
@@ -18,7 +19,25 @@ const STARVED: u64 = 60 * MS;
 /// A cluster is strained while most of its nodes have this delay.
 const STRAINED: u64 = STARVED / 2;
 
+impl Replica {
+    /// See [`Weight::filling`]. A newcomer that waits for its turn at this node's snapshots is not being filled yet.
+    fn filling(&self, io: &Io) -> Option<(NodeId, u64)> {
+        let to = self.raft.current_move(io).filter(|it| it.from != it.to)?.to;
+        let follower = self.raft.followers().iter().find(|it| it.id == to)?;
+        let taken = match self.raft.needs_snapshot(follower) {
+            true => self.sender.read_for(to).or_else(|| self.exec.full_followers().contains(&to).then_some(0)),
+            false => Some(self.raft.matched(to)).filter(|&matched| matched < self.raft.committed()),
+        };
+        Some((to, taken?))
+    }
+}
+
 impl Node {
+    /// Whether a leader here limits what its coordinators may send. They then refuse what does not fit, and no node hears of it.
+    pub fn throttles(&self) -> bool {
+        self.replicas.values().any(|replica| replica.exec.is_serving() && replica.exec.throttles())
+    }
+
     /// Called at every tick.
     pub(super) fn look_at_disk(&mut self) {
         let room = self.io.disk.room();
@@ -33,12 +52,13 @@ impl Node {
         let serving = self.replicas.iter_mut().filter(|(_, replica)| replica.exec.is_serving());
         let shards = Vec::from_iter(serving.filter_map(|(&shard, replica)| {
             let is_slow = replica.exec.has_slow_commits(now);
+            let filling = Since(replica.filling(&self.io).filter(|_| self.io.map.has(9)));
             let state = replica.exec.state()?;
             let calls_per_sec = state.machine.shard()?.load()?.calls_per_sec as u32;
             let last = replica.raft.last_follower(now).filter(|_| is_slow);
             let starved = replica.raft.one_of_two_starved(now).filter(|_| calls_per_sec >= BUSY);
             let held_up_by = Since(last.or(starved));
-            Some((shard, Weight { bytes: state.store.scrub().total_bytes, calls_per_sec, held_up_by }))
+            Some((shard, Weight { bytes: state.store.scrub().total_bytes, calls_per_sec, held_up_by, filling }))
         }));
         let io = &mut self.io;
         if io.place.is_first() {

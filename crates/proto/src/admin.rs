@@ -126,6 +126,10 @@ pub struct NodeStatus {
     pub distances: crate::format::Since<8, Vec<(String, u64)>>,
     /// The groups that it leads, and that have for a minute been led outside the first of the map's zones.
     pub misplaced: crate::format::Since<8, Vec<GroupId>>,
+    /// For how long its disk has synced no write, once that counts as a hang.
+    pub disk_hung_secs: crate::format::Since<9, u64>,
+    /// The first of its callers' certificates that end soon: each one's name, and its end in Unix time. The server fills it in.
+    pub expiring: crate::format::Since<9, Vec<(String, u64)>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -162,6 +166,7 @@ impl NodeStatus {
         own.snapshots_sent += more.snapshots_sent;
         own.snapshots_installed += more.snapshots_installed;
         self.overloaded |= other.overloaded;
+        self.disk_hung_secs.0 = self.disk_hung_secs.0.max(other.disk_hung_secs.0);
         self.distances.0.extend(other.distances.0);
         self.distances.0.sort();
         self.distances.0.dedup_by(|longer, shorter| longer.0 == shorter.0);

@@ -326,6 +326,7 @@ impl Permissions {
             return;
         }
         status.old_clients.clear();
+        status.expiring.0.clear();
         for replica in &mut status.replicas {
             self.redact_activity(&mut replica.activity);
             replica.integrity.lost_ranges.clear();

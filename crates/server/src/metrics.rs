@@ -6,9 +6,11 @@ use crate::resources::Resources;
 use crate::shared::Shared;
 use leasehold_flags::spelling::spell;
 use leasehold_net::Tls;
-use leasehold_proto::{ClusterMap, ConsumerInfo, FreeSpace, META, NodeId, NodeStatus, ReplicaStatus, Role};
+use leasehold_node::Node;
+use leasehold_proto::{ClusterMap, ConsumerInfo, FreeSpace, GroupId, META, NodeId, NodeStatus, ReplicaStatus, Role};
 use leasehold_service::http::{Page, StatusCode, Visitor};
 use prometheus::{IntCounter, IntCounterVec, IntGauge, IntGaugeVec, Opts, Registry};
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::SeqCst;
@@ -21,6 +23,9 @@ pub struct Report {
     status: NodeStatus,
     /// Why one of the replicas is not ready.
     waiting: Option<String>,
+    /// The groups of those that are.
+    ready: BTreeSet<GroupId>,
+    throttles: bool,
     connections: usize,
     buffered: usize,
     busy_micros: u64,
@@ -30,34 +35,46 @@ pub struct Report {
 }
 
 impl Report {
-    /// `reached` are the peers to which the reactor's own connections work. One reactor's `map` is enough.
-    pub fn new(
-        status: NodeStatus,
-        map: Option<&ClusterMap>,
-        reached: &[NodeId],
-        links: &PeerLinks,
-        busy_micros: u64,
-        delay_micros: u64,
-    ) -> Report {
-        let waiting = not_ready(&status, reached);
-        let of_map =
-            map.iter().flat_map(|map| OF_MAP.iter().map(|&(name, help, read)| (name, help, read(map)))).collect();
+    /// `reached` are the peers to which the reactor's own connections work.
+    pub fn new(node: &Node, reached: &[NodeId], links: &PeerLinks, busy_micros: u64) -> Report {
+        // One reactor's map is enough.
+        let (mut status, map) = (node.status(), node.map().filter(|_| node.reactor() == 0));
+        // A metric need not wait for the cluster's format.
+        status.disk_hung_secs.0 = node.disk_hung_secs();
+        let (mut waiting, mut ready) = (not_ready(&status), BTreeSet::new());
+        for replica in &status.replicas {
+            match why_not_ready(status.node, replica, reached) {
+                Some(why) => _ = waiting.get_or_insert_with(|| format!("group {}: {why}", label(replica))),
+                None => _ = ready.insert(replica.group),
+            }
+        }
+        let readings = |map| OF_MAP.iter().map(move |&(name, help, read)| (name, help, read(map)));
+        let mut of_map = Vec::from_iter(map.into_iter().flat_map(readings));
+        of_map.extend(map.and_then(|map| map.node(status.node)).map(|listed| {
+            let help = "1 while its --zone is not the one by which replicas are placed";
+            ("zone_differs", help, listed.has_left_for(&status.zone).into())
+        }));
         Report {
             status,
             waiting,
+            ready,
+            throttles: node.throttles(),
             connections: links.count(),
             buffered: links.buffered(),
             busy_micros,
-            delay_micros,
+            delay_micros: node.measure(),
             of_map,
         }
     }
 
     fn merge(mut self, other: Report) -> Report {
         self.status.merge(other.status);
+        self.ready.extend(other.ready);
         Report {
             status: self.status,
             waiting: self.waiting.or(other.waiting),
+            ready: self.ready,
+            throttles: self.throttles || other.throttles,
             connections: self.connections + other.connections,
             buffered: self.buffered + other.buffered,
             busy_micros: self.busy_micros.max(other.busy_micros),
@@ -114,17 +131,20 @@ impl Endpoints {
         registry.register(Box::new(self.shared.histograms.lock_waits.clone()))?;
         registry.register(Box::new(self.resources.syncs.clone()))?;
         leasehold_service::security::register_expiry(&registry, self.tls.as_ref())?;
+        leasehold_service::audit::register_delay(&registry)?;
 
         let (status, traffic) = (&report.status, report.status.traffic);
         let mut whole = vec![
             ("uptime_seconds", "Time since the node started", status.uptime_ms / 1000),
             ("format", "The cluster's format, as far as this node has heard", status.format.into()),
             ("overloaded", "1 while new transactions are refused", status.overloaded.into()),
+            ("throttling", "1 while a leader here limits what its clients may send", report.throttles.into()),
             (
                 "disk_pressure",
                 "1 if the disk is nearly full, 2 if full, 3 if its reserve is used up",
                 status.room as u64,
             ),
+            ("disk_hung_seconds", "For how long the disk has synced no write, from 5 s on", status.disk_hung_secs.0),
             (
                 "misplaced_leaders",
                 "Groups that it leads, after a minute outside the zone that should lead",
@@ -188,6 +208,13 @@ impl Endpoints {
             }
         }
         registry.register(Box::new(tags))?;
+        let help = "1 while this replica has caught up, and reaches its leader";
+        let ready = IntGaugeVec::new(Opts::new("ready", help), &["group"])?;
+        for replica in &status.replicas {
+            let is_ready = report.ready.contains(&replica.group) && status.disk_hung_secs.0 == 0;
+            ready.with_label_values(&[label(replica)]).set(is_ready.into());
+        }
+        registry.register(Box::new(ready))?;
         for &(name, help, read) in BY_CONSUMER {
             let gauges = IntGaugeVec::new(Opts::new(name, help), &["name", "part"])?;
             for consumer in status.replicas.iter().flat_map(|replica| &replica.activity.consumers) {
@@ -219,6 +246,9 @@ const OF_MAP: &[(&str, &str, Reading<ClusterMap>)] = &[
         map.crowded_groups().len() as u64
     }),
     ("shards", "The cluster's shards", |map| map.layout.into()),
+    ("replicas", "The replicas that each group should have", |map| {
+        (map.meta.len() - map.moves.iter().filter(|it| it.group == META).count()) as u64
+    }),
     ("splitting", "1 while a shard is being split", |map| map.planned().is_some().into()),
     ("moves", "Replicas on their way to another node", |map| map.moves.len() as u64),
 ];
@@ -269,22 +299,21 @@ fn label(replica: &ReplicaStatus) -> String {
     if replica.group == META { "meta".to_owned() } else { replica.group.to_string() }
 }
 
-/// A node is ready when every replica on it is a full and current member of a group whose leader it can reach.
-fn not_ready(status: &NodeStatus, reached: &[NodeId]) -> Option<String> {
-    if status.cluster == 0 {
-        return Some("the node is in no cluster".to_owned());
+/// Whatever its replicas say.
+fn not_ready(status: &NodeStatus) -> Option<String> {
+    let hangs = || (status.disk_hung_secs.0 > 0).then_some("the node's disk hangs");
+    (status.cluster == 0).then_some("the node is in no cluster").or_else(hangs).map(str::to_owned)
+}
+
+/// A replica is ready when it is a full and current member of a group whose leader it can reach.
+fn why_not_ready<'a>(node: NodeId, replica: &'a ReplicaStatus, reached: &[NodeId]) -> Option<&'a str> {
+    match (&replica.waiting, replica.leader) {
+        // No other wait can end before this one.
+        (_, Some(leader)) if leader != node && !reached.contains(&leader) => {
+            Some("this node cannot connect to its leader")
+        }
+        (Some(why), _) => Some(why),
+        (None, None) => Some("it has no leader"),
+        (None, Some(_)) => (!replica.is_current).then_some("it is catching up with its leader"),
     }
-    status.replicas.iter().find_map(|replica| {
-        let why = match (&replica.waiting, replica.leader) {
-            // No other wait can end before this one.
-            (_, Some(leader)) if leader != status.node && !reached.contains(&leader) => {
-                "this node cannot connect to its leader"
-            }
-            (Some(why), _) => why,
-            (None, None) => "it has no leader",
-            (None, Some(_)) if !replica.is_current => "it is catching up with its leader",
-            (None, Some(_)) => return None,
-        };
-        Some(format!("group {}: {why}", label(replica)))
-    })
 }

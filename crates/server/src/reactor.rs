@@ -124,7 +124,7 @@ impl Reactor {
             self.publish();
             if now >= next_sweep {
                 next_sweep = now + SWEEP_MICROS;
-                self.links.sweep(now, self.info.format)?;
+                self.links.sweep(now, self.info.format);
                 self.peers.sweep(&self.info, &mut self.links, now);
             }
             self.send()?;
@@ -243,7 +243,6 @@ impl Reactor {
     }
 
     fn report(&self) -> Report {
-        let map = self.node.map().filter(|_| self.number == 0);
-        Report::new(self.node.status(), map, &self.peers.reached(), &self.links, self.busy_micros, self.node.measure())
+        Report::new(&self.node, &self.peers.reached(), &self.links, self.busy_micros)
     }
 }

@@ -3,16 +3,18 @@
 //! Invariant: a port beyond loopback is never opened without TLS, unless the operator has said `--insecure`.
 
 use anyhow::{Result, ensure};
-use leasehold_net::{Tls, TlsError};
+use leasehold_net::{Credential, Tls, TlsError, expiry_warning};
 use prometheus::{PullingGauge, Registry};
 use std::io::Read;
 use std::net::SocketAddr;
 use std::os::unix::net::UnixStream;
 use std::path::PathBuf;
-use std::time::{Duration, Instant, UNIX_EPOCH};
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 const RELOAD_EVERY: Duration = Duration::from_secs(5);
 const WARN_EVERY: Duration = Duration::from_secs(3600);
+const NAMED_CALLERS: usize = 10;
 
 #[derive(Debug, clap::Args)]
 #[group(id = "security")]
@@ -66,19 +68,33 @@ pub fn watch(tls: Option<Tls>) -> Result<()> {
     Ok(())
 }
 
-/// Registers when the process's own certificate ends, which is read anew at each scrape.
+/// Registers when the process's own certificate ends, and the first of its callers'. Both are read anew at each scrape.
 pub fn register_expiry(registry: &Registry, tls: Option<&Tls>) -> prometheus::Result<()> {
-    let Some(tls) = tls.cloned() else { return Ok(()) };
-    let expires = move || {
-        let own = tls.own();
-        let ends = own.authority_expires.map_or(own.expires, |authority| authority.min(own.expires));
-        ends.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs_f64()
+    let register = |name, help, which: fn(&Tls) -> Option<Arc<Credential>>| {
+        let Some(tls) = tls.cloned() else { return Ok(()) };
+        let ends = move || which(&tls).map_or(f64::INFINITY, |it| unix_secs(it.ends()) as f64);
+        registry.register(Box::new(PullingGauge::new(name, help, Box::new(ends))?))
     };
-    let (name, help) = (
+    register(
         "certificate_expiry_timestamp_seconds",
         "When this process's certificate or its authority expires, in Unix time",
-    );
-    registry.register(Box::new(PullingGauge::new(name, help, Box::new(expires))?))
+        |tls| Some(tls.own()),
+    )?;
+    register(
+        "caller_certificate_expiry_timestamp_seconds",
+        "When the first certificate expires that an application, gateway or monitor uses here, in Unix time",
+        |tls| tls.callers().into_iter().next(),
+    )
+}
+
+/// The first few of its callers' certificates that are due for renewal: each one's name, and its end in Unix time.
+pub fn expiring_callers(tls: &Tls) -> Vec<(String, u64)> {
+    let due = tls.callers().into_iter().take(NAMED_CALLERS).filter(|it| expiry_warning(&it.name, it.ends()).is_some());
+    due.map(|it| (it.name.clone(), unix_secs(it.ends()))).collect()
+}
+
+fn unix_secs(time: SystemTime) -> u64 {
+    time.duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()
 }
 
 struct Watcher {
@@ -101,6 +117,11 @@ impl Watcher {
             let own = self.tls.own();
             for warning in own.expiry_warning().into_iter().chain(own.authority_warning()) {
                 tracing::warn!("this process's {warning}: renew it");
+                self.warned_at = Some(Instant::now());
+            }
+            let callers = self.tls.callers().into_iter().take(NAMED_CALLERS);
+            for warning in callers.filter_map(|it| expiry_warning(&it.name, it.ends())) {
+                tracing::warn!("a caller's {warning}: renew it, and then revoke the old one");
                 self.warned_at = Some(Instant::now());
             }
         }

@@ -291,6 +291,11 @@ impl Crowd {
         self.world.newest_map().replicas(0).iter().filter(|id| !self.first.contains(id)).count()
     }
 
+    /// Whether any node's metrics say that it limits what coordinators send.
+    pub fn is_throttled(&self) -> bool {
+        self.world.throttles()
+    }
+
     pub fn is_idle(&self) -> bool {
         self.open.is_empty()
     }

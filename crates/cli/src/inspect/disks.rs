@@ -1,4 +1,4 @@
-//! What `status` says of disks that are full.
+//! What `status` says of disks that are full, or hang.
 
 use super::health::{Node, Problem, names};
 use super::survey::Survey;
@@ -30,5 +30,11 @@ pub fn problems(survey: &Survey, nodes: &[Node]) -> Vec<Problem> {
         let what = format!("The disk of {} is full, {state}: {} is free.", node.address, size(node.free_bytes?));
         Some(Problem { what, advice: ADVICE.into() })
     };
-    of_shards.into_iter().flatten().chain(nodes.iter().filter_map(of_node)).collect()
+    let hung = nodes.iter().filter(|node| node.disk_hung_secs > 0).map(|node| Problem {
+        what: format!("The disk of {} hangs: it has synced nothing for {} s.", node.address, node.disk_hung_secs),
+        advice: "Mend the disk, or start the node on an empty one. Meanwhile its replicas count as down, and after \
+                 --dead-after they are rebuilt where a node is spare."
+            .into(),
+    });
+    hung.chain(of_shards.into_iter().flatten()).chain(nodes.iter().filter_map(of_node)).collect()
 }

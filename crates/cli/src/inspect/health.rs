@@ -101,6 +101,8 @@ pub struct Node {
     pub calls_per_sec: u64,
     pub free_bytes: Option<u64>,
     pub room: Option<FreeSpace>,
+    /// For how long its disk has hung, or zero. Its replicas then count as down.
+    pub disk_hung_secs: u64,
 }
 
 #[derive(Default, Serialize)]
@@ -265,7 +267,8 @@ impl Health {
             });
         }
         problems.extend(nodes.iter().filter_map(|node| node_problem(survey, node)).chain(zones::problem(survey)));
-        problems.extend(super::growth::problems(survey).chain(expiry_problems(survey, &nodes)));
+        problems.extend(zones::moved_nodes(survey).chain(super::growth::problems(survey)));
+        problems.extend(super::certificates::problems(survey, &nodes));
         let consumers = consumers::list(survey);
         problems.extend(consumers.iter().filter_map(Consumer::problem).chain(restore));
 
@@ -336,6 +339,7 @@ fn node(survey: &Survey, info: &NodeInfo) -> Node {
         calls_per_sec: status.iter().flat_map(|it| &it.replicas).map(|it| it.activity.load.calls_per_sec).sum(),
         room: status.map(|status| status.room),
         free_bytes: status.map(|status| status.free_bytes),
+        disk_hung_secs: survey.disk_hung_secs(info.id),
     }
 }
 
@@ -348,6 +352,7 @@ fn group(survey: &Survey, id: GroupId) -> Group {
         let state = match status.map(|status| (status.role, status)) {
             None if matches!(survey.nodes.get(&node), Some(Err(Absence::Refused(_)))) => State::Unknown,
             None if survey.nodes.get(&node).is_none_or(Result::is_err) => State::Down,
+            _ if survey.disk_hung_secs(node) > 0 && leader.is_none_or(|(leader, _)| leader != node) => State::Down,
             Some((Role::Recovering, _)) => State::Recovering,
             None | Some((Role::Learner, _)) => State::CatchingUp,
             Some((_, status)) if leader.is_some() && status.leader.is_none() => State::CutOff,
@@ -573,25 +578,6 @@ fn node_problem(survey: &Survey, node: &Node) -> Option<Problem> {
         ),
     };
     Some(Problem { what: format!("Node {address} {what}"), advice })
-}
-
-fn expiry_problems(survey: &Survey, nodes: &[Node]) -> impl Iterator<Item = Problem> {
-    let mut holders: BTreeMap<String, Vec<&str>> = BTreeMap::new();
-    let shown = nodes.iter().map(|node| (survey.credential_of(node.id), node.address.as_str()));
-    for (credential, holder) in shown.chain([(survey.credential.as_deref(), "this command")]) {
-        if let Some(warning) = credential.and_then(|credential| credential.expiry_warning()) {
-            holders.entry(warning).or_default().push(holder);
-        }
-    }
-    let authority = survey.credential.as_ref().and_then(|own| own.authority_warning()).map(|warning| Problem {
-        what: format!("The {warning}. Past its end, clients other than Rust's may be unable to connect."),
-        advice: "Follow \"Changing the authority\" in docs/tls.md.".into(),
-    });
-    let certificates = holders.into_iter().map(|(warning, holders)| Problem {
-        what: format!("The {warning}. It is used by {}.", holders.join(", ")),
-        advice: "Issue another with `leasehold certs`, and copy it over the old one. No restart is needed.".into(),
-    });
-    certificates.chain(authority)
 }
 
 /// "Shards 0-3, 7 and the meta group".

@@ -1,5 +1,6 @@
 //! What operators see. Everything here asks nodes directly, so it works when part of the cluster does not.
 
+mod certificates;
 mod consumers;
 pub mod damage;
 mod disks;

@@ -68,6 +68,7 @@ fn print(health: &Health) -> Result<()> {
         let state = match (node.up, node.draining) {
             (false, _) => "down",
             _ if node.refusal.is_some() => "refuses",
+            _ if node.disk_hung_secs > 0 => "hung",
             (true, true) => "draining",
             (true, false) => "up",
         };

@@ -123,6 +123,11 @@ impl Survey {
         self.nodes.get(&node)?.as_ref().ok()?.replicas.iter().find(|replica| replica.group == group)
     }
 
+    /// Zero unless it says that its disk hangs.
+    pub fn disk_hung_secs(&self, node: NodeId) -> u64 {
+        self.nodes.get(&node).and_then(|it| it.as_ref().ok()).map_or(0, |status| status.disk_hung_secs.0)
+    }
+
     /// The node whose store is kept because it has older copies of rows that the group has lost.
     pub fn older_copy(&self, group: GroupId) -> Option<NodeId> {
         self.map.replicas(group).iter().find_map(|&node| self.replica(node, group)?.integrity.older_copy)

@@ -45,6 +45,21 @@ pub fn problem(survey: &Survey) -> Option<Problem> {
     })
 }
 
+pub fn moved_nodes(survey: &Survey) -> impl Iterator<Item = Problem> {
+    survey.map.nodes.iter().filter_map(|listed| {
+        let zone = &survey.nodes[&listed.id].as_ref().ok().filter(|status| listed.has_left_for(&status.zone))?.zone;
+        let old = if listed.zone.is_empty() { "no zone".into() } else { format!("zone {}", spell(&listed.zone)) };
+        let address = spell(&listed.address);
+        Some(Problem {
+            what: format!(
+                "Node {address} runs with --zone {}, but replicas are placed as if it were in {old}.",
+                spell(zone)
+            ),
+            advice: format!("If it has moved, run `leasehold add-node {address}`. Otherwise correct its flag."),
+        })
+    })
+}
+
 /// What to do about a node of a [deserted](leasehold_proto::ClusterMap::deserted_zone) zone.
 pub fn deserted(zone: &str, address: &str) -> String {
     format!(

@@ -37,7 +37,7 @@ pub use shown::Shown;
 use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 use std::{fmt, io};
 use verifier::{InTurn, Noting};
 use x509_cert::Certificate;
@@ -45,6 +45,9 @@ use x509_cert::der::Decode;
 
 /// Names a folder for [`Tls::load`].
 pub const TLS_VARIABLE: &str = "LEASEHOLD_TLS";
+
+/// A certificate counts as in use for so long after a handshake, since a job may hang up between two looks.
+const IN_USE: Duration = Duration::from_secs(3600);
 
 type Chain = Vec<CertificateDer<'static>>;
 /// Of new files, against the old.
@@ -77,6 +80,13 @@ struct Seen {
     credential: Arc<Credential>,
     /// The log has said that it expires soon.
     reported: bool,
+    shown_at: Instant,
+}
+
+impl Seen {
+    fn is_in_use(&self) -> bool {
+        Arc::strong_count(&self.credential) > 1 || self.shown_at.elapsed() < IN_USE
+    }
 }
 
 struct Loaded {
@@ -165,7 +175,7 @@ impl Tls {
         let seen: Vec<_> = {
             let mut state = self.state.lock();
             state.loaded = loaded.clone();
-            state.seen.retain(|_, seen| Arc::strong_count(&seen.credential) > 1);
+            state.seen.retain(|_, seen| seen.is_in_use());
             state.seen.values().map(|seen| (seen.chain.clone(), seen.credential.clone())).collect()
         };
         seen.iter().for_each(|(chain, credential)| loaded.review(chain, credential));
@@ -204,20 +214,33 @@ impl Tls {
         let (chain, state) = (connection.peer_certificates()?, &mut *self.state.lock());
         let bytes = Vec::from_iter(chain.iter().map(|it| &it[..])).concat();
         if !state.seen.contains_key(&bytes) {
-            let credential = Arc::new(Credential::read(chain.first()?).ok()?);
+            let credential = Arc::new(Credential::of_chain(chain).ok()?);
             // The handshake may have begun under older files.
             state.loaded.review(chain, &credential);
             state.seen.retain(|_, seen| {
                 Arc::strong_count(&seen.credential) > 1 || seen.credential.expires > SystemTime::now()
             });
-            state.seen.insert(bytes.clone(), Seen { chain: chain.to_vec(), credential, reported: false });
+            let seen = Seen { chain: chain.to_vec(), credential, reported: false, shown_at: Instant::now() };
+            state.seen.insert(bytes.clone(), seen);
         }
-        let Seen { credential, reported, .. } = state.seen.get_mut(&bytes)?;
+        let Seen { credential, reported, shown_at, .. } = state.seen.get_mut(&bytes)?;
+        *shown_at = Instant::now();
         if !*reported && let Some(warning) = credential.expiry_warning() {
             *reported = true;
             tracing::warn!("the other side's {warning}");
         }
         Some(credential.clone()).filter(|credential| !credential.is_withdrawn())
+    }
+
+    /// The certificates that applications, gateways and monitors use here, the first to end first. A person's may be short on purpose.
+    pub fn callers(&self) -> Vec<Arc<Credential>> {
+        let state = self.state.lock();
+        let mut callers =
+            Vec::from_iter(state.seen.values().filter(|it| it.is_in_use()).map(|it| it.credential.clone()));
+        drop(state);
+        callers.retain(|it| it.access.role <= Role::Client && !it.is_withdrawn());
+        callers.sort_by_key(|it| it.ends());
+        callers
     }
 
     /// Adds a code that only the holders of this certificate's key can make.
@@ -257,7 +280,7 @@ impl fmt::Debug for Tls {
 impl Loaded {
     fn new(files: Files, earlier: &Revoked) -> Result<Loaded, Box<dyn std::error::Error>> {
         let revoked = earlier.and(&files.revoked);
-        let mut own = Credential::read(&files.chain[0])?;
+        let (mut own, mut root_expires) = (Credential::of_chain(&files.chain)?, None);
         let mut roots = RootCertStore::empty();
         files.authorities.iter().try_for_each(|authority| roots.add(authority.clone()))?;
         let (roots, provider) = (Arc::new(roots), provider()?);
@@ -274,11 +297,12 @@ impl Loaded {
             let of_clients = clients(root.clone()).build()?;
             if verify(&*of_clients, &files.chain, &own).is_ok() {
                 let ends = Certificate::from_der(authority)?.tbs_certificate().validity().not_after;
-                own.authority_expires = own.authority_expires.max(Some(ends.to_system_time()));
+                root_expires = root_expires.max(Some(ends.to_system_time()));
             }
             of_servers.each.push((servers(root).build()?, revoked.clone()));
             each.push((of_clients, revoked));
         }
+        own.authority_expires = own.authority_expires.into_iter().chain(root_expires).min();
         let client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?
             .dangerous()

@@ -78,7 +78,11 @@ impl Executor {
     /// Or they would be, if coordinators did not hold their calls back. A follower that only stands still now and then, and
     /// then catches up, seldom keeps an answer waiting for this long.
     pub fn has_slow_commits(&self, now: u64) -> bool {
-        self.commit_delay(now) > 50 * MS || self.flow_control.has_window()
+        self.commit_delay(now) > 50 * MS || self.throttles()
+    }
+
+    pub fn throttles(&self) -> bool {
+        self.flow_control.has_window()
     }
 
     fn serving(&mut self) -> Option<&mut State> {

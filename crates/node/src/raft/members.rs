@@ -13,6 +13,7 @@ use crate::record::{self, Members};
 use crate::transport::message::Work;
 use crate::wal::Wal;
 use leasehold_machine::disk::Entry;
+use leasehold_machine::timing::MS;
 use leasehold_proto::*;
 use raft::eraftpb::{ConfChangeSingle, ConfChangeType, ConfChangeV2};
 
@@ -180,7 +181,10 @@ impl Consensus {
             Members { index: self.log_end().index + 1, term: self.term(), epoch: io.map.epoch, ..old.clone() };
         let informed = |follower: &Follower| follower.last_ack.members == old.index;
         let live = || self.followers.iter().filter(|follower| follower.is_live(io.now));
-        let is_drained = |follower: &Follower| io.map.node(follower.id).is_some_and(|node| node.draining);
+        let is_given_up = |follower: &Follower| {
+            io.map.node(follower.id).is_some_and(|node| node.draining)
+                || io.now >= follower.told_at + io.tuning.dead_after_ms * MS
+        };
         let moves_out = under_way.filter(|it| old.all().any(|id| id == it.from) || old.epoch < it.epoch);
         match (self.missing_voter(io, under_way), under_way) {
             (Some(id), _) if !old.learners.contains(&id) => new.learners.push(id),
@@ -208,10 +212,10 @@ impl Consensus {
                 new.learners.retain(|&id| id != from);
             }
             // The old replica is deleted once the map drops it, so those who stay must never count on it again, as
-            // a voter or as the helper through which the leader reaches its majority. One that is being drained may
-            // have a disk that hangs, and can leave only by the next move.
+            // a voter or as the helper through which the leader reaches its majority. One whose disk hangs never
+            // records the members, and can leave only by the next move.
             (None, Some(done))
-                if live().all(|follower| informed(follower) || is_drained(follower))
+                if live().all(|follower| informed(follower) || is_given_up(follower))
                     && self.has_majority(informed)
                     && self.members.durable_index(&io.wal) == old.index
                     && self.has_majority(|follower| io.transport.is_steady(io.now, follower.id)) =>

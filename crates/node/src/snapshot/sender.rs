@@ -149,6 +149,11 @@ impl Sender {
         streams.map(move |(to, stream)| Slot { to, is_stuck: stream.window.is_stuck(now) })
     }
 
+    /// The bytes so far of the snapshot that is on its way there. They are at most a window ahead of the receiver.
+    pub fn read_for(&self, to: NodeId) -> Option<u64> {
+        Some(self.rebuilds.get(&to)?.stream.as_ref()?.window.total_bytes)
+    }
+
     pub fn needs(&self, now: u64, raft: &Consensus) -> Needs {
         let mut needs = Needs { from: u64::MAX, bytes: 0 };
         for follower in raft.followers().iter().filter(|follower| now < follower.heard_at + SILENCE) {

@@ -96,6 +96,8 @@ impl Calls {
             if let Response::Status(status) = response {
                 status.commit_latency = self.stopwatch.commit_latency();
                 status.old_clients = self.shared.old_clients.list(now);
+                let tls = self.shared.settings.tls.as_ref().filter(|_| self.node.map().is_some_and(|map| map.has(9)));
+                status.expiring.0 = tls.map(leasehold_service::security::expiring_callers).unwrap_or_default();
             }
             link.access().redact(response);
             if link.unsent() > if is_crowded { PAUSE_BYTES } else { REFUSE_BYTES }

@@ -149,7 +149,7 @@ impl Clients {
         }
         if now >= self.next_sweep {
             self.next_sweep = now + SWEEP_MICROS;
-            connections.sweep(now, calls.node.format)?;
+            connections.sweep(now, calls.node.format);
             calls.sweep(now, |id| connections.has(id));
             self.shared.old_clients.sweep(now);
             // After a failure to accept, the listener reports nothing new for those that already wait.

@@ -16,7 +16,7 @@ use rustc_hash::FxHashMap;
 use std::collections::VecDeque;
 use std::io::{self, ErrorKind};
 
-/// Connections have the tokens from this one up, each used once.
+/// Connections have the tokens from this one up. They must fit in 32 bits, so they start over after four billion.
 pub const FIRST_TOKEN: usize = 64;
 
 /// A connection with so much unsent is closed. No budget is smaller.
@@ -94,8 +94,7 @@ impl Connections {
     }
 
     pub fn insert(&mut self, mut connection: Connection) -> u64 {
-        self.last_id += self.id_step;
-        let id = self.last_id;
+        let id = self.next_id();
         let registered = connection.link.register(&self.registry, Token(id as usize));
         connection.mark_ready(id, &mut self.ready);
         connection.mark_dirty(id, &mut self.dirty);
@@ -104,6 +103,18 @@ impl Connections {
             self.close(id, &error);
         }
         id
+    }
+
+    fn next_id(&mut self) -> u64 {
+        loop {
+            self.last_id += self.id_step;
+            if self.last_id > u32::MAX.into() {
+                self.last_id = FIRST_TOKEN as u64 * self.id_step + self.last_id % self.id_step;
+            }
+            if !self.has(self.last_id) {
+                return self.last_id;
+            }
+        }
     }
 
     /// For another thread's [`Connections::insert`]. `None` if it has closed.
@@ -198,11 +209,7 @@ impl Connections {
     }
 
     /// Gives back memory, and closes the connections that never said hello, or whose certificate or build is no longer accepted.
-    /// Fails once the connections' numbers are running out.
-    pub fn sweep(&mut self, now: u64, format: Format) -> io::Result<()> {
-        if self.last_id > u64::from(u32::MAX - (1 << 24)) {
-            return Err(io::Error::other("the node has used up its connection numbers, and must restart"));
-        }
+    pub fn sweep(&mut self, now: u64, format: Format) {
         let mut unwanted = Vec::new();
         for (&id, connection) in &mut self.all {
             match (connection.kind, std::mem::take(&mut connection.heard)) {
@@ -221,7 +228,6 @@ impl Connections {
             connection.recount(&mut self.buffered);
         }
         unwanted.into_iter().for_each(|(id, error)| self.close(id, &error));
-        Ok(())
     }
 
     pub fn close(&mut self, id: u64, error: &io::Error) {
@@ -287,6 +293,17 @@ mod tests {
             self.push(id);
             Err(ErrorKind::Other.into())
         }
+    }
+
+    #[test]
+    fn numbers_start_over_within_their_set_and_pass_over_those_that_are_in_use() {
+        let (poll, listener) = (mio::Poll::new().unwrap(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+        let (mut all, at) =
+            (Connections::new(poll.registry().try_clone().unwrap(), 0, (2, 3)), listener.local_addr().unwrap());
+        let new = || Connection::new(Link::new(mio::net::TcpStream::connect(at).unwrap(), None).unwrap(), at, 0);
+        let (first, last) = (all.insert(new()), u64::from(u32::MAX - 1));
+        all.last_id = last - 3;
+        assert_eq!([(); 3].map(|()| all.insert(new())), [last, first - 3, first + 3]);
     }
 
     #[test]

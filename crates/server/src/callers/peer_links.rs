@@ -83,8 +83,8 @@ impl PeerLinks {
         }
     }
 
-    pub fn sweep(&mut self, now: u64, format: Format) -> io::Result<()> {
-        self.connections.sweep(now, format)
+    pub fn sweep(&mut self, now: u64, format: Format) {
+        self.connections.sweep(now, format);
     }
 
     /// Takes over a connection that has said hello.

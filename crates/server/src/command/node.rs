@@ -175,6 +175,13 @@ pub fn run(args: Args, worker: Worker) -> Result<ExitCode> {
             tracing::info!("this node is empty, and waits for cluster {cluster} to dial it")
         }
     }
+    let listed = nodes[0].map().zip(nodes[0].identity()).and_then(|(map, (_, id))| map.node(id));
+    if let Some(listed) = listed.filter(|it| it.has_left_for(args.zone.as_deref().unwrap_or_default())) {
+        let zone = &listed.zone;
+        tracing::warn!(
+            "the cluster has this node in zone {zone:?}: if it has moved, run `leasehold add-node {address}`"
+        );
+    }
     crate::steal::watch(shared.clone())?;
     if let Some((address, resources)) = args.metrics.zip(resources) {
         observe(shared.clone(), address, tls, args.dir.clone(), resources)?;

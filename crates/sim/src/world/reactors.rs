@@ -24,6 +24,10 @@ impl Reactors {
         status
     }
 
+    pub fn throttles(&self) -> bool {
+        self.0.iter().any(|(reactor, _)| reactor.throttles())
+    }
+
     pub fn each(&mut self, act: impl FnMut(&mut Node)) {
         self.0.iter_mut().map(|(reactor, _)| reactor).for_each(act);
     }

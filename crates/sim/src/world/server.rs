@@ -73,6 +73,10 @@ impl World {
         self.servers[node as usize - 1].node.as_ref().map(Reactors::status)
     }
 
+    pub fn throttles(&self) -> bool {
+        self.servers.iter().flat_map(|server| &server.node).any(Reactors::throttles)
+    }
+
     /// The running node that leads the group in the highest term.
     pub fn leader(&self, group: GroupId) -> Option<NodeId> {
         let term = |node| {
