@@ -109,6 +109,11 @@ impl Consensus {
         if !has_room {
             return Ok(());
         }
+        // It lacks only what this round has proposed, which joins the log as the round ends.
+        if self.log().at(from).is_none() {
+            io.wake_at(io.now, group);
+            return Ok(());
+        }
         let throttled = is_old && !self.is_needed_for_majority(io, to);
         let is_spare = from <= self.committed() && self.commits_without(io, to);
         let catch_up = &mut self.followers[at].catch_up;

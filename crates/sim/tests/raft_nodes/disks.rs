@@ -139,6 +139,26 @@ fn a_low_disk_keeps_the_log_of_a_dead_peer_during_a_slow_scrub_only_while_it_has
     assert!(slow < 300, "the log grows, to {slow} entries");
 }
 
+/// The follower gains an entry in each round that has no commit, so it passes through every distance from the log's end.
+/// Its disk is slow, so most rounds have no answer at which Raft would send the rest by itself.
+#[test]
+fn a_follower_catches_up_while_entries_are_proposed_that_each_fill_a_message() {
+    let mut cluster = tuned(2, |tuning| (tuning.cached_bytes, tuning.checkpoint_bytes) = (64 << 20, 1 << 30));
+    for gap in 2..6 {
+        for round in 0..150 {
+            cluster.cuts = Vec::from_iter((round < 10).then_some((1, 3)));
+            cluster.host(3).log_stalled = round % 7 != 2;
+            if round % gap == 0 {
+                let Request::Commit(mut commit) = cluster.writing(&format!("{gap}/{round}")) else { unreachable!() };
+                commit.writes[0].value = Some(vec![0; 600 << 10].into());
+                cluster.send(1, SHARD, Request::Commit(commit));
+            }
+            cluster.step();
+        }
+        cluster.wait_for(2_000, |cluster| agree(cluster, &[1, 2, 3]));
+    }
+}
+
 #[test]
 fn a_follower_gets_a_snapshot_for_an_old_entry_that_is_damaged() {
     for checkpoint_bytes in [4_000, 1 << 30] {
