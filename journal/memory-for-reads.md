@@ -17,4 +17,14 @@ A lock call cannot be dropped and repeated for free, since it would lose its pla
 
 **Shares, not one count.** With one count, readers or lockers could fill it, and the next small write of a checkout would be refused, which ends its transaction. With a share each, the sum is 3.25 times the flag if all are full at once, and a container's default flag is a quarter of its limit.
 
+**At ten times the first reports,** with `--memory-mib 64`, a debug build and a swamped machine, one run each. The gateway began at 56 MiB, and a holder beside each load committed. No cgroup limited it.
+
+| At once | Peak | Results |
+|---|---|---|
+| 120 gets of 12 rows of 1 MB | 99 MiB | All answered |
+| 600 locks of a row of 1 MB | 117 MiB | 33 granted, the rest `overloaded` |
+| 3,000 scans of rows of 8 KB | 189 MiB | 348 answered, 1,688 `overloaded`, 964 `unavailable` |
+
+The last timed out in their first fetches, which nothing paces: the node was asked for 9 GB at once. Before the fix, 60 such scans did that on the same machine.
+
 **Cost.** A transaction makes two more small allocations, and a read takes a mutex for each reply. A gateway with the default flag has 512 MiB for locked values and 256 MiB for what has been read, where it had 1 GiB and 256 MiB for each thread.

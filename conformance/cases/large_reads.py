@@ -1,5 +1,6 @@
 """Reads that are large for their link, their process or their gateway."""
 
+import functools
 from pathlib import Path
 
 from cases.proxies import hold
@@ -45,25 +46,32 @@ def peak_mib(gateway: Gateway) -> int:
     return int(Path(f"/proc/{gateway.process.pid}/status").read_text().split("VmHWM:")[1].split()[0]) >> 10
 
 
-@case(heavy=True, call=["scan", "get", "lock"])
+@case(heavy=True, call=["scan", "get", "held", "lock"])
 def they_stay_within_a_gateways_memory_and_hold_up_no_checkout(w: World, call: str) -> None:
     def read(number: int) -> object:
+        if call == "held":
+            return len(app.held(tag)) == len(keys)
         txn = app.transaction()
         if call == "scan":
             return txn.scan_iter(prefix=w.key + "row/").read(1) == rows[:1]
         if call == "get":
-            return txn.batch_get([rows[0][0]] * 200) == [rows[0][1]] * 200
+            return txn.batch_get([rows[0][0]] * 130) == [rows[0][1]] * 130
         return txn.lock([f"{w.key}{number}"]) == [rows[0][1] * 50]
 
-    rows = load(w, 200, 20_000)
-    for number in range(readers := 100 if call == "lock" else 30):
-        if call == "lock":
-            w.db.put(f"{w.key}{number}", rows[0][1] * 50)
+    rows, tag = load(w, 200, 20_000), f"{{{w.key}}}"
+    keys = [f"{tag}{number:04000}" for number in range(1500 * (call == "held"))]
+    w.client(lease_ms=LONG_MS).transaction().lock([w.key, *keys])
+    for number in range(20 * (call == "lock")):
+        w.db.put(f"{w.key}{number}", rows[0][1] * 50)
     app = w.client(gateway := w.gateway("--memory-mib", "8"), lease_ms=LONG_MS, timeout_ms=LONG_MS)
     holder, before = hold(app, w.key + "seat"), peak_mib(gateway)
-    reads = [later(tries, lambda number=number: read(number), "overloaded") for number in range(readers)]
-    results = {one.result() for one in reads}
+    readers = range(20 if call in ("held", "lock") else 40)
+    # The nodes of a busy machine may not send so much in time.
+    reads = [later(tries, functools.partial(read, number), "overloaded", "unavailable") for number in readers]
+    results = [one.result() for one in reads]
     assert True in results and False not in results
-    assert (grown := peak_mib(gateway) - before) < 100, f"it has taken {grown} MiB"
+    assert call != "lock" or results.count(True) <= 4, "locked values have half of the flag"
+    # The allocator takes some tens by itself.
+    assert (grown := peak_mib(gateway) - before) < 80, f"it has taken {grown} MiB"
     assert holder.lock([rows[0][0]]) == [rows[0][1]]
     assert holder.commit()

@@ -20,7 +20,7 @@ It has closed its port, so no try reaches it. The same holds for one that nginx'
 | Other idea, on paper | Why not |
 |---|---|
 | Put the gateway's address into the stream's name, and let any gateway pass it on | A gateway would dial wherever a client says, and behind nginx the gateways share no secret to sign it with. One that is stopping has closed its port. |
-| A stopping gateway keeps its port open for moves | nginx would go on sending it new work, and rolling restarts would fail calls for everybody. |
+| A stopping gateway keeps its port open for moves | nginx would go on sending it new work. A client repeats a refused first call only twice, so with two gateways one call in eight would fail throughout a rolling restart. |
 | Open spare streams beforehand | Each is good for 900 KiB, and nobody knows how many will be needed. Each also takes one of nginx's 768 connections. |
 | After a miss, hold the large writer until the others in its stream have ended | It saves those behind the limit, and times out writers behind every proxy that has none. |
 | Learn whether there is a limit, by sending 1 MiB on a spare stream | That makes the last one safe, for about 40 lines in each of two clients. The large writer still fails. It is the best that a client can do alone. |

@@ -95,7 +95,7 @@ impl Client {
         }
     }
 
-    /// A clone whose gets and scans stay within `room`, for a gateway.
+    /// A clone whose gets, scans and lists of held keys stay within `room`, for a gateway.
     #[doc(hidden)]
     pub fn reading_within(&self, room: Arc<dyn crate::Room>) -> Client {
         Client { room: Some(room), ..self.clone() }

@@ -218,7 +218,7 @@ impl Dialer {
             let (mut frames, mut writer) = self.dial(address, Hello::new(0, None, Lane::Work)).await?;
             send(&mut writer, &Call::new(1, group, request)).await?;
             loop {
-                for notice in frames.notices(self).await? {
+                for notice in frames.notices(self).await?.0 {
                     if let Notice::Reply(reply) = notice {
                         return io::Result::Ok(reply.response);
                     }
@@ -365,8 +365,8 @@ impl Frames {
         }
     }
 
-    /// All that has arrived, and at least one.
-    pub async fn notices(&mut self, dialer: &Dialer) -> io::Result<Vec<Notice>> {
+    /// All that has arrived, which is at least one, and its size.
+    pub async fn notices(&mut self, dialer: &Dialer) -> io::Result<(Vec<Notice>, usize)> {
         let (mut notices, mut used, mut longest) = (Vec::new(), 0, 0);
         loop {
             while let Some((notice, length)) = wire::decode(&self.buffer[used..]).map_err(io::Error::other)? {
@@ -378,7 +378,7 @@ impl Frames {
             }
             if used > 0 {
                 self.buffer.drain(..used);
-                return Ok(notices);
+                return Ok((notices, used));
             }
             self.fill().await?;
         }

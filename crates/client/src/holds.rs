@@ -5,6 +5,8 @@ use crate::session::ask;
 use crate::{Called, Client, Error, HoldHandle, Holder, Key, Portion, Range, Result, Value};
 use leasehold_coordinator::Op;
 use leasehold_proto::{Request, Response};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 use tokio::task::JoinSet;
 
@@ -63,13 +65,15 @@ impl Client {
     /// This is advice, and not part of any snapshot. For a seat map, ask this first and scan afterwards: a seat that is sold
     /// in between then shows in one of the two.
     pub async fn held(&self, range: impl Into<Range>, limit: usize) -> Result<Vec<Key>> {
-        let Range { start, end } = range.into();
+        let (Range { start, end }, bytes) = (range.into(), Arc::new(AtomicUsize::new(0)));
         let mut keys = match self.map().shard_of_range(&start, end.as_deref()) {
-            Some(_) => self.clone().held_in(self.portion_of(&start), Range { start, end }, limit).await?,
+            Some(_) => self.clone().held_in(self.portion_of(&start), Range { start, end }, limit, bytes).await?,
             None => {
                 let range = Range { start, end };
-                let asking =
-                    self.portions().into_iter().map(|portion| self.clone().held_in(portion, range.clone(), limit));
+                let asking = self
+                    .portions()
+                    .into_iter()
+                    .map(|portion| self.clone().held_in(portion, range.clone(), limit, bytes.clone()));
                 JoinSet::from_iter(asking).join_all().await.into_iter().collect::<Result<Vec<_>>>()?.concat()
             }
         };
@@ -78,8 +82,14 @@ impl Client {
         Ok(keys)
     }
 
-    /// At least the first `limit`, in no order.
-    async fn held_in(self, portion: Portion, Range { start, end }: Range, limit: usize) -> Result<Vec<Key>> {
+    /// At least the first `limit`, in no order. `bytes` counts those of all portions.
+    async fn held_in(
+        self,
+        portion: Portion,
+        Range { start, end }: Range,
+        limit: usize,
+        bytes: Arc<AtomicUsize>,
+    ) -> Result<Vec<Key>> {
         let (mut held, mut cursors) = (Vec::new(), vec![(portion, start, limit)]);
         while let Some((portion, start, left)) = cursors.pop().filter(|&(.., left)| left > 0) {
             let request =
@@ -88,6 +98,10 @@ impl Client {
                 Called::Divided(heirs) => cursors.extend(heirs.into_iter().map(|heir| (heir, start.clone(), left))),
                 Called::Answered(response) => {
                     let Response::Held { keys, resume } = *response else { return Err((*response).into()) };
+                    let more = keys.iter().map(|key| key.len() + 2 * size_of::<Key>()).sum::<usize>();
+                    if self.room.as_ref().is_some_and(|room| !room.fits(bytes.fetch_add(more, Relaxed) + more)) {
+                        return Err(crate::Overload::ClientMemory.into());
+                    }
                     cursors.extend(resume.filter(|_| keys.len() < left).map(|next| (portion, next, left - keys.len())));
                     held.extend(keys);
                 }

@@ -196,12 +196,20 @@ fn note(state: &mut State, now: Micros, change: impl FnOnce(&mut Causes)) {
 }
 
 async fn read(driver: &Arc<Driver>, id: LinkId, mut frames: Frames) -> io::Result<()> {
+    let mut posted_bytes = 0;
     loop {
-        let notices = frames.notices(&driver.dialer).await?.into_iter();
+        let (notices, bytes) = frames.notices(&driver.dialer).await?;
+        let notices = notices.into_iter();
         if id.1 == Lane::Pulse {
             driver.post_urgent(move |state, now| notices.for_each(|it| state.coordinator.receive(now, id.0, it)));
         } else {
             driver.post_in_turn(move |state, now| state.receive(now, id.0, notices)).await;
+            // The inbox counts only its inputs, and each of these may have megabytes.
+            posted_bytes += bytes;
+            if posted_bytes >= leasehold_proto::limits::CHUNK_BYTES {
+                posted_bytes = 0;
+                driver.update_in_turns(|_, _| {}).await;
+            }
         }
     }
 }

@@ -7,10 +7,8 @@ use crate::kept::Kept;
 use crate::outbox::Speaker;
 use crate::reads::Source;
 use crate::scans::Scans;
-use leasehold::{Client, Error, Expect, Holder, Key, Range, Result, Retry, Token, Transaction, Value, Waited};
+use leasehold::{Client, Error, Expect, Holder, Key, Result, Retry, Token, Transaction, Value, Waited};
 use std::time::Duration;
-
-const MAX_HELD_KEYS: u64 = 1_000_000;
 
 /// The last message of the call's answer. Those before it go to the `speaker`.
 pub async fn execute(
@@ -53,11 +51,7 @@ pub async fn execute(
             let waited = waited(txn);
             Response { waited, token: token_after_take(txn.token().await)?, ..Kind::Done(Empty {}).into() }
         }
-        Call::Held(api::Held { start, end, limit }) => {
-            let keys = db.held(Range { start, end }, limit.unwrap_or(u64::MAX).min(MAX_HELD_KEYS) as usize).await?;
-            rows.extend(keys.into_iter().map(|key| (key, None))).await;
-            rows.finish()
-        }
+        Call::Held(call) => scans.reader(Source::Transaction(txn)).held(db, call, speaker).await?,
         Call::Detach(api::Detach { ttl_ms, publish }) => {
             let rows = publish.into_iter().map(|row| Some((row.key, row.value?))).collect::<Option<Vec<_>>>();
             let rows = rows.ok_or_else(|| Error::Invalid("a published row needs a value".into()))?;

@@ -6,9 +6,10 @@ use crate::api::{self, Response, Rows};
 use crate::outbox::Speaker;
 use crate::read_room::{Fetch, ReadRoom};
 use leasehold::limits::MAX_VALUE_BYTES;
-use leasehold::{Key, Page, Range, Result, Snapshot, Transaction, Value};
+use leasehold::{Client, Key, Page, Range, Result, Snapshot, Transaction, Value};
 
 const PAGE_ROWS: u64 = 1_024;
+const MAX_HELD_KEYS: u64 = 1_000_000;
 /// A get is passed on in parts, since each key may bring a megabyte.
 pub const GET_KEYS: usize = 128;
 /// The size of a page, and that of a get's part if its rows are like the last part's.
@@ -59,6 +60,20 @@ impl<'a> Reader<'a> {
         Ok(rows.finish())
     }
 
+    /// `db` is its source's.
+    pub async fn held(mut self, db: &Client, call: api::Held, speaker: &Speaker) -> Result<Response> {
+        let (range, limit) = (Range { start: call.start, end: call.end }, call.limit.unwrap_or(u64::MAX));
+        loop {
+            let fetch = self.room.reserve(self.expected_bytes).await?;
+            let keys = db.held(range.clone(), limit.min(MAX_HELD_KEYS) as usize).await;
+            if self.has_fitted(&fetch) {
+                let mut rows = Answer::new(speaker);
+                rows.extend(keys?.into_iter().map(|key| (key, None))).await;
+                return Ok(rows.finish());
+            }
+        }
+    }
+
     /// Of the first keys, and at least one.
     pub async fn values(&mut self, keys: &[Key]) -> Result<(Vec<Option<Value>>, Fetch<'a>)> {
         loop {
@@ -87,15 +102,18 @@ impl<'a> Reader<'a> {
                 Source::Snapshot(snapshot) if reverse => snapshot.scan_page_reverse(range, most).await,
                 Source::Snapshot(snapshot) => snapshot.scan_page(range, most).await,
             };
-            match fetch.end() {
-                Ok(bytes) => {
-                    self.expected_bytes = with_slack(bytes);
-                    return Ok((self.end_part(page)?, fetch));
-                }
-                // The shards send more than a page between them.
-                Err(bytes) => self.expected_bytes = 2 * bytes.max(PART_BYTES),
+            if self.has_fitted(&fetch) {
+                return Ok((self.end_part(page)?, fetch));
             }
         }
+    }
+
+    /// For a fetch that cannot be made smaller. One that has not is given more room, and the shards send more than a page
+    /// between them.
+    fn has_fitted(&mut self, fetch: &Fetch) -> bool {
+        let bytes = fetch.end();
+        self.expected_bytes = bytes.map_or_else(|reached| 2 * reached.max(PART_BYTES), with_slack);
+        bytes.is_ok()
     }
 
     async fn begin_part(&mut self, bytes: usize) -> Result<Fetch<'a>> {
