@@ -235,17 +235,24 @@ fn find(dialler: &Dialler, address: &str) -> Result<NodeId> {
 }
 
 pub fn tell_meta(dialler: &Dialler, command: Command) -> Result<()> {
+    ask_meta(dialler, &Request::Command(command.into()), |answer| (answer == Response::Done).then_some(()))?
+        .context("the meta group did not answer, so the change may not have been made: see `leasehold status`")
+}
+
+/// Asks until `read` takes the answer. `None` if no leader has given such a one in time.
+pub fn ask_meta<T>(dialler: &Dialler, request: &Request, read: impl Fn(Response) -> Option<T>) -> Result<Option<T>> {
     let deadline = Instant::now() + PATIENCE;
     while Instant::now() < deadline {
-        let request = Request::Command(Box::new(command.clone()));
-        match Survey::take(dialler)?.ask_leaders([(META, request)]).remove(&META) {
-            Some(Response::Done) => return Ok(()),
+        match Survey::take(dialler)?.ask_leaders([(META, request.clone())]).remove(&META) {
             Some(Response::Invalid(reason)) => bail!(reason),
             Some(Response::Forbidden(why)) => bail!(leasehold::Error::Forbidden(why.0)),
-            _ => std::thread::sleep(POLL),
+            answer => match answer.and_then(&read) {
+                None => std::thread::sleep(POLL),
+                taken => return Ok(taken),
+            },
         }
     }
-    bail!("the meta group did not answer, so the change may not have been made: see `leasehold status`")
+    Ok(None)
 }
 
 pub fn group(text: &str) -> Result<GroupId, &'static str> {

@@ -1,6 +1,6 @@
 //! `leasehold finalize`.
 //!
-//! The checks spare the operator an outage, and safety does not rest on them. A node that goes back after them is shut
+//! The checks of builds spare the operator an outage, and safety does not rest on them. A node that goes back after them is shut
 //! out with its folder unharmed, until it runs the new build again.
 //!
 //! It succeeds only once every replica would know a copy of a peer's folder from before the new format for an old one.
@@ -67,7 +67,7 @@ fn finalize(args: &Args) -> Result<String> {
     if obstacles.is_empty() && !args.ignore_silent_clients {
         obstacles = unseen_holders(&dialler, &survey)?;
     }
-    obstacles.extend(restore::of_an_earlier_release(&mut survey));
+    obstacles.extend(restore::of_an_earlier_release(&dialler, &mut survey)?);
     obstacles.iter().for_each(|obstacle| output::note(format_args!("{obstacle}")));
     ensure!(obstacles.is_empty(), "the cluster cannot move to format {format} yet");
     if args.dry_run {

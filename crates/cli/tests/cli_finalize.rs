@@ -5,9 +5,12 @@ mod cli_support;
 
 use backup_support::{MARKER, import, interrupt, local, shared};
 use cli_support::{Site, eventually};
-use leasehold_proto::restore::{ClusterRestore, Moment, Phase, Restores};
+use leasehold_proto::restore::{ClusterRestore, ForeignBackup, Moment, Phase, Restores, ShardPhase, ShardRestore};
 use leasehold_proto::wire::{Hello, Lane};
-use leasehold_proto::{Build, ClusterMap, Command, Founding, META, RESTORE_MARKER, Replay, Request, Response, format};
+use leasehold_proto::{
+    Build, ClusterMap, Command, Founding, META, Portion, RESTORE_MARKER, Replay, Request, Response, SnapshotCall,
+    Timestamp, format,
+};
 use std::fs;
 use std::io::Write;
 use std::net::TcpStream;
@@ -105,6 +108,56 @@ fn no_cluster_is_finalized_with_an_unfinished_restore_of_0_5_0() {
     assert!(target.refused(finalize).contains("A restore of 0.5.0 is unfinished"));
     target.ok(&["reopen", "--shard=0", "--yes"]);
     target.ok(finalize);
+}
+
+/// As 0.5.0 leaves one that was interrupted. Gives the name of its snapshot, and that one's timestamp.
+fn begin_shard_restore(site: &Site) -> (String, Timestamp) {
+    let Response::Timestamp(began) = ask_meta(site, Request::Timestamp) else { panic!("no timestamp") };
+    let name = format!("leasehold-restore-shard-0-from-{began}");
+    let phase = ShardPhase::Unfinished { began, ranges: Vec::new(), is_incomplete: false };
+    let portions = vec![Portion { shard: 0, layout: 1 }];
+    let shards = vec![ShardRestore { name: name.clone(), portions, until: began, phase }];
+    let record = Request::Restores(format::New(Some(Restores { shards, ..Default::default() }.into())));
+    assert_eq!(ask_meta(site, record), Response::Done);
+    (name, began)
+}
+
+fn ask_meta(site: &Site, request: Request) -> Response {
+    tokio::runtime::Runtime::new().unwrap().block_on(async {
+        let db = leasehold::Client::connect(site.cluster.endpoints()).await.unwrap();
+        db.call_leader(META, request).await.unwrap().response
+    })
+}
+
+/// A repeat would take the end of a basket from before `finalize` for a refund, and leave that seat's sale out.
+#[test]
+fn nor_with_its_unfinished_restore_of_a_shard_even_if_the_meta_group_has_no_leader_yet() {
+    let (mut site, finalize) = (of_format(8, 3, 1, 3), &["finalize", "--ignore-silent-clients"]);
+    let (name, _) = begin_shard_restore(&site);
+    let advice = format!("`leasehold drop-snapshot {name}`");
+    assert!(site.refused(finalize).contains(&advice));
+
+    (0..3).for_each(|node| site.cluster.kill(node));
+    (0..3).for_each(|node| site.cluster.restart(node).unwrap());
+    eventually(|| site.run(finalize), |ran| ran.code == 0 || ran.err.contains(&advice));
+    assert!(site.refused(finalize).contains(&advice));
+    site.cluster.wait_until_serving(Duration::from_secs(60)).unwrap();
+    site.ok(&["drop-snapshot", &name]);
+    site.ok(finalize);
+}
+
+/// The repeat of its restore opens the first run's snapshot by a bare timestamp.
+#[test]
+fn until_finalize_0_5_0_can_go_on_with_its_restore_of_another_clusters_backup() {
+    let site = of_format(8, 1, 1, 1);
+    let (_, began) = begin_shard_restore(&site);
+    let foreign = Command::Restored(format::New(ForeignBackup { last: began, is_whole: true }));
+    assert_eq!(ask_meta(&site, Request::Command(foreign.into())), Response::Done);
+    let vouch = |at| ask_meta(&site, Request::Snapshot(0, SnapshotCall::Vouch(format::New(at)).into()));
+    assert_eq!(vouch(began), Response::Done);
+    assert_eq!([Timestamp::NONE, Timestamp(began.0 + 1)].map(vouch), [Response::TooOld, Response::TooOld]);
+    assert_eq!(ask_meta(&site, Request::Command(Command::Finalize(9).into())), Response::Done);
+    assert_eq!(vouch(began), Response::TooOld);
 }
 
 #[test]

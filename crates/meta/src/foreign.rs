@@ -1,6 +1,6 @@
 //! What the meta group does when another cluster's backup is restored here.
 //!
-//! Invariant: from then on it vouches for no bare timestamp.
+//! Invariant: from then on it vouches for no bare timestamp, but for the start of a restore that 0.5.0 has yet to finish.
 //!
 //! Nobody knows which timestamps the old cluster issued after its backup, and it may still be issuing. So no number shows whose it
 //! is, and a client takes one only together with its cluster.
@@ -11,7 +11,7 @@
 use super::{FURTHEST_SKIP, Leader, too_high};
 use leasehold_machine::contract::Context;
 use leasehold_proto::restore::ForeignBackup;
-use leasehold_proto::{Response, Restored, Timestamp, calendar_term};
+use leasehold_proto::{RESTORE_SNAPSHOT, Response, Restored, Timestamp, calendar_term};
 
 /// Elections and skewed clocks may have taken a cluster this much nearer to the line than its backup shows.
 const SLACK_MICROS: u64 = 600_000_000;
@@ -46,7 +46,10 @@ impl Leader {
 
     /// The timeline's latest timestamp is a new one.
     pub(super) fn vouch_for(&self, at: Timestamp) -> Response {
+        // 0.5.0's repeat opens its first run's snapshot by the bare timestamp.
+        let mut restores = self.safe_point.named.timestamps_of(|name| name.starts_with(RESTORE_SNAPSHOT));
         match self.unless_unreadable(at) {
+            _ if !self.map.has(9) && restores.any(|began| began == at) => Response::Done,
             _ if self.map.restored.0.at != Timestamp::NONE => Response::TooOld,
             future @ Response::Invalid(_) => future,
             _ => Response::Done,

@@ -2,10 +2,15 @@
 
 use super::health::Problem;
 use super::survey::Survey;
+use crate::admin::ask_meta;
 use crate::backup::restore::marker;
 use crate::spelling::spell;
+use crate::target::Dialler;
+use anyhow::Result;
 use leasehold_proto::format::New;
-use leasehold_proto::{Get, GroupId, META, RESTORE_SNAPSHOT, Request, Response, Timestamp};
+use leasehold_proto::{Get, GroupId, META, RESTORE_SNAPSHOT, Request, Response, SnapshotCall, Timestamp};
+
+const NOT_KNOWN: &str = "so it is not known whether a restore is unfinished. See `leasehold status`.";
 
 pub fn problem(survey: &mut Survey) -> Option<Problem> {
     of_record(survey).or_else(|| of_marker(survey)).or_else(|| {
@@ -82,16 +87,38 @@ fn names(survey: &Survey) -> impl Iterator<Item = &str> {
 }
 
 /// For `finalize`, since this release could not go on with it.
-pub fn of_an_earlier_release(survey: &mut Survey) -> Vec<String> {
-    match survey.map.format {
-        ..8 => without_record(survey),
-        8 if names(survey).any(|name| name == RESTORE_SNAPSHOT) || closed_shard(survey).is_some() => vec![format!(
+pub fn of_an_earlier_release(dialler: &Dialler, survey: &mut Survey) -> Result<Vec<String>> {
+    if survey.map.has(9) {
+        return Ok(Vec::new());
+    }
+    // The survey has no names if it was taken during an election.
+    let list = Request::Snapshot(0, SnapshotCall::List.into());
+    let Some(kept) = ask_meta(dialler, &list, |it| if let Response::Snapshots(all) = it { Some(all) } else { None })?
+    else {
+        return Ok(vec![format!("The meta group did not answer, {NOT_KNOWN}")]);
+    };
+    let names = Vec::from_iter(kept.iter().map(|it| &*it.name).filter(|name| name.starts_with(RESTORE_SNAPSHOT)));
+    Ok(if survey.map.format < 8 { without_record(survey, &names) } else { with_record(survey, &names) })
+}
+
+/// A restore of 0.5.0.
+fn with_record(survey: &Survey, names: &[&str]) -> Vec<String> {
+    let whole = (names.contains(&RESTORE_SNAPSHOT) || closed_shard(survey).is_some()).then(|| {
+        format!(
             "A restore of 0.5.0 is unfinished, and its rows with a ttl may have expired. Restore into a new cluster. To do \
              without those rows, finish it with the `leasehold restore` of 0.5.0. {}",
             keep_as_they_are()
-        )],
-        _ => Vec::new(),
-    }
+        )
+    });
+    // Either release would take the end of a basket since its first run for a deletion, and leave that sale out.
+    let of_shards = names.iter().filter(|&&name| name != RESTORE_SNAPSHOT).map(|name| {
+        format!(
+            "A `restore --shard` of 0.5.0 is unfinished, so rows are missing. Run `leasehold drop-snapshot {}`, and that \
+             restore again after `finalize`. It then also brings back rows that have been deleted since it began.",
+            spell(name)
+        )
+    });
+    whole.into_iter().chain(of_shards).collect()
 }
 
 fn keep_as_they_are() -> String {
@@ -102,7 +129,7 @@ fn keep_as_they_are() -> String {
 }
 
 /// A restore of 0.4.1 or earlier has none.
-fn without_record(survey: &mut Survey) -> Vec<String> {
+fn without_record(survey: &mut Survey, names: &[&str]) -> Vec<String> {
     let (mut steps, finish) = (Vec::new(), "Finish it with the `leasehold restore` of 0.4.1");
     let (marker, shard) = (read_marker(survey), survey.map.shard_of(marker::KEY));
     let is_marked = matches!(&marker, Some(Response::Values { values, .. }) if values[0].is_some());
@@ -114,16 +141,14 @@ fn without_record(survey: &mut Survey) -> Vec<String> {
             spell(marker::KEY)
         ));
     } else if !matches!(marker, Some(Response::Values { .. } | Response::Damaged { .. })) {
-        steps.push(format!(
-            "Shard {shard} did not answer a read, so it is not known whether a restore is unfinished. See `leasehold status`."
-        ));
+        steps.push(format!("Shard {shard} did not answer a read, {NOT_KNOWN}"));
     } else if is_marked || closed_shard(survey).is_some() {
         steps.push(format!(
             "A restore is unfinished, so rows are missing or old. {finish}, or restore into a new cluster. {}",
             keep_as_they_are()
         ));
     }
-    steps.extend(names(survey).filter(|name| name.starts_with(RESTORE_SNAPSHOT)).map(|name| {
+    steps.extend(names.iter().map(|name| {
         format!(
             "A restore has kept a snapshot. {finish}, or give it up with `leasehold drop-snapshot {}`.",
             spell(name)
