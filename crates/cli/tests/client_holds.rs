@@ -7,6 +7,8 @@ mod webhook_checkout;
 
 use client_support::Store;
 use leasehold::{Error, Range, TxnOptions};
+use std::sync::Arc;
+use std::task::{Context, Poll, Wake};
 use std::time::Duration;
 
 const MINUTE: Duration = Duration::from_secs(60);
@@ -84,6 +86,17 @@ async fn a_large_transaction_is_handed_on_twice_with_its_reads_and_its_old_owner
     assert!(stored.iter().map(|(_, value)| value).eq(rows.iter().map(|(_, value)| value)));
 }
 
+/// journal/bugs/lone-hold-within-limits-refused.md.
+#[tokio::test]
+#[should_panic(expected = "it is refused")]
+async fn a_lone_hold_of_long_keys_fits_a_node_of_the_least_size() {
+    let node_args = vec!["--memory-mib=1024".to_owned()];
+    let store = Store::start(|options| leasehold_local::Options { nodes: 1, node_args, ..options }).await;
+    let mut basket = store.db.begin().await.unwrap();
+    (0..15_000).for_each(|row| basket.put(format!("{{basket}}{row:04088}"), ""));
+    basket.detach(MINUTE).await.expect("it is refused");
+}
+
 #[tokio::test]
 async fn an_extended_hold_keeps_its_handle_for_up_to_a_day() {
     let (store, day) = (Store::small().await, 24 * 60 * MINUTE);
@@ -98,6 +111,50 @@ async fn an_extended_hold_keeps_its_handle_for_up_to_a_day() {
     assert!((day - MINUTE..=day).contains(&store.db.extend(handle, day).await.unwrap()));
     let at = store.db.resume(handle).await.unwrap().commit().await.unwrap();
     assert_eq!(store.db.extend(handle, day).await, Err(Error::Committed { at }));
+}
+
+/// As a busy runtime runs it: `delay` passes between each wake-up and the next poll.
+async fn polled_late<T>(call: impl Future<Output = T>, delay: Duration) -> T {
+    struct Woken(tokio::sync::Notify);
+    impl Wake for Woken {
+        fn wake(self: Arc<Self>) {
+            self.0.notify_one();
+        }
+    }
+    let (mut call, woken) = (std::pin::pin!(call), Arc::new(Woken(Default::default())));
+    loop {
+        if let Poll::Ready(answer) = call.as_mut().poll(&mut Context::from_waker(&woken.clone().into())) {
+            return answer;
+        }
+        woken.0.notified().await;
+        tokio::time::sleep(delay).await;
+    }
+}
+
+#[tokio::test]
+async fn no_answer_that_is_read_late_vouches_for_a_hold_that_has_run_out() {
+    let (Store { db, .. }, ttl) = (&Store::small().await, Duration::from_secs(2));
+    let delay = ttl + ttl / 10;
+    let basket = async |seat: &str| {
+        let mut basket = db.begin().await.unwrap();
+        basket.lock([seat]).await.unwrap();
+        basket.put(seat, "ann");
+        basket
+    };
+    let publish = async |seat| basket(seat).await.detach_publishing(ttl, [(seat, "held")]).await;
+    let (detached, published, extended, found) = tokio::join!(
+        async { polled_late(basket("a").await.detach(ttl), delay).await },
+        async { polled_late(basket("b").await.detach_publishing(ttl, [("b", "held")]), delay).await },
+        async { polled_late(db.extend(publish("c").await?, ttl), delay).await },
+        async {
+            _ = publish("d").await;
+            polled_late(db.find_hold("d"), delay).await.unwrap()
+        },
+    );
+    assert!(matches!(detached, Err(Error::Unavailable(_))), "{detached:?}");
+    assert!(matches!(published, Err(Error::Unknown { .. })), "{published:?}");
+    assert!(extended.is_err(), "{extended:?}");
+    assert_eq!(found.map_or(Duration::ZERO, |it| it.left), Duration::ZERO);
 }
 
 #[tokio::test]

@@ -49,7 +49,8 @@ type Caller = oneshot::Sender<News>;
 
 /// What the caller of an operation hears.
 pub(crate) enum News {
-    Done(Result<Answer>),
+    /// With the moment at which the coordinator gave it.
+    Done(Result<Answer>, BootInstant),
     InLine(Box<InLine>, oneshot::Receiver<News>),
 }
 
@@ -357,8 +358,8 @@ impl Driver {
                     }
                 }
                 Output::Done { handle, result } => {
-                    let result = result.map_err(|error| state.causes.explain(error));
-                    wakeups.callers.extend(state.callers.remove(&handle).map(|caller| (caller, News::Done(result))));
+                    let news = News::Done(result.map_err(|error| state.causes.explain(error)), BootInstant::now());
+                    wakeups.callers.extend(state.callers.remove(&handle).map(|caller| (caller, news)));
                 }
                 Output::InLine(handle, line) => {
                     let (next, rest) = oneshot::channel();

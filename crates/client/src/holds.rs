@@ -2,9 +2,10 @@
 
 use crate::driver::micros;
 use crate::session::ask;
-use crate::{Called, Client, Error, HoldHandle, Holder, Key, Portion, Range, Result, Value};
+use crate::{Called, Client, Error, HoldHandle, Holder, Key, Portion, Range, Result, Token, Value};
 use leasehold_coordinator::Op;
-use leasehold_proto::{Request, Response};
+use leasehold_net::BootInstant;
+use leasehold_proto::{AbortReason, Request, Response};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -18,7 +19,7 @@ const NAME_PATIENCE: Duration = Duration::from_millis(200);
 pub struct FoundHold {
     /// What it publishes under the key.
     pub value: Value,
-    /// Zero if only a resumer keeps it.
+    /// The time that is sure to be left. Zero if only a resumer keeps it.
     pub left: Duration,
     /// It works for as long as the one that the detach gave, but is not equal to that.
     pub handle: HoldHandle,
@@ -28,8 +29,10 @@ impl Client {
     /// The open hold that [publishes](crate::Transaction::detach_publishing) this key. `None` for a row that has shown means
     /// that the hold has ended, or has withdrawn the row.
     pub async fn find_hold(&self, key: impl AsRef<[u8]>) -> Result<Option<FoundHold>> {
+        let began = BootInstant::now();
         let found = ask!(self.session()?, Op::FindHold(Key::copy_from_slice(key.as_ref())), Found)?;
-        Ok(found.map(|it| FoundHold { left: Duration::from_micros(it.left), handle: it.handle, value: it.value }))
+        let left = |said| Duration::from_micros(said).saturating_sub(began.elapsed());
+        Ok(found.map(|it| FoundHold { left: left(it.left), handle: it.handle, value: it.value }))
     }
 
     /// Keeps a detached transaction for at least `ttl` from now, at most a day, under the same handle. It never shortens the
@@ -38,14 +41,41 @@ impl Client {
     /// Gives the time that is left. That is well under `ttl` only if the transaction's `max_hold` ends sooner.
     pub async fn extend(&self, handle: HoldHandle, ttl: Duration) -> Result<Duration> {
         self.before_refusing(Some(handle.cluster)).await?;
-        ask!(self.session()?, Op::Extend { handle, ttl: micros(ttl) }, Extended).map(Duration::from_micros)
+        self.prolong(|| Op::Extend { handle, ttl: micros(ttl) }).await
     }
 
     /// Starts the ttl of the hold's last detach again, for a caller that has only now heard of that detach.
     #[doc(hidden)]
     pub async fn restart_ttl(&self, handle: HoldHandle) -> Result<Duration> {
         self.before_refusing(Some(handle.cluster)).await?;
-        ask!(self.session()?, Op::Restart(handle), Extended).map(Duration::from_micros)
+        self.prolong(|| Op::Restart(handle)).await
+    }
+
+    /// Asks once more if half of the time that the answer gives has gone when it is read.
+    async fn prolong(&self, op: impl Fn() -> Op) -> Result<Duration> {
+        for is_last in [false, true] {
+            let mut session = self.session()?;
+            let said = Duration::from_micros(ask!(session, op(), Extended)?);
+            let left = session.left_of(said);
+            if left >= said / 2 || (is_last && !left.is_zero()) {
+                return Ok(left);
+            }
+        }
+        Err(Error::Unavailable("this process reads its answers later than the hold has left".into()))
+    }
+
+    /// For a detach whose answer was read late. `findable` is the token of a first one that publishes.
+    pub(crate) async fn restart_detached(&self, handle: HoldHandle, findable: Option<Token>) -> Result<Duration> {
+        let late = |why: &str| Error::Unavailable(format!("the detach was answered too late for its ttl: {why}"));
+        let error = match self.restart_ttl(handle).await {
+            Ok(Duration::ZERO) => late("it may have run out"),
+            Ok(left) => return Ok(left),
+            // Somebody has found it, or had its handle beforehand.
+            Err(Error::Committed { .. } | Error::HandleReplaced) => return Ok(Duration::ZERO),
+            Err(ended @ Error::RolledBack(AbortReason::MaxHold)) => ended,
+            Err(why) => late(&why.to_string()),
+        };
+        Err(findable.map_or(error, |token| Error::Unknown { token }))
     }
 
     /// No commit that this process has been told of is higher, nor any row that it has published with a first detach.

@@ -7,9 +7,11 @@ use crate::driver::{News, State};
 use crate::trace::{self, Trace};
 use crate::{Client, Key, Page, Range, Result, Value};
 use leasehold_coordinator::{Answer, Handle, Micros, Op, Options, PAGE_BYTES, Status};
+use leasehold_net::BootInstant;
 use leasehold_proto::{Order, Ttl};
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 use tokio::sync::oneshot;
 
 pub(crate) struct Session {
@@ -18,6 +20,7 @@ pub(crate) struct Session {
     pub trace: Trace,
     /// Some of its input may still be in the inbox.
     has_posted: AtomicBool,
+    answered_at: Option<BootInstant>,
 }
 
 /// Runs an operation, and unpacks the answer that the coordinator promises for it.
@@ -37,7 +40,13 @@ impl Session {
         let options = Options { permissions: client.permissions.clone(), room: client.room.clone(), ..options };
         let handle = client.pool().new_handle();
         client.driver(handle).post_urgent(move |state, _| state.coordinator.begin_as(handle, options));
-        Ok(Session { client: client.clone(), handle, trace: Trace::default(), has_posted: false.into() })
+        Ok(Session {
+            client: client.clone(),
+            handle,
+            trace: Trace::default(),
+            has_posted: false.into(),
+            answered_at: None,
+        })
     }
 
     pub fn post(&self, input: impl FnOnce(&mut State, Micros) + Send + 'static) {
@@ -68,21 +77,32 @@ impl Session {
             state.coordinator.submit(now, handle, op);
         });
         let running = Running(self);
-        let (result, waited) = match result.await.expect("an operation ends unless it is cancelled") {
-            News::Done(result) => (result, None),
+        let (result, answered_at, waited) = match result.await.expect("an operation ends unless it is cancelled") {
+            News::Done(result, at) => (result, at, None),
             News::InLine(line, rest) => {
-                let (result, waited) = Box::pin(trace::wait(&self.client, *line, rest)).await;
-                (result, Some(waited.into()))
+                let (result, at, waited) = Box::pin(trace::wait(&self.client, *line, rest)).await;
+                (result, at, Some(waited.into()))
             }
         };
         std::mem::forget(running);
         self.has_posted = false.into();
-        self.trace.waited = waited;
+        (self.answered_at, self.trace.waited) = (Some(answered_at), waited);
         self.trace.end_call(span, result.as_ref().err());
         if let Some(report) = self.client.report_if_refused(&result) {
             _ = report.await;
         }
         self.client.name_holder(result).await
+    }
+
+    /// What remains of the time that the last answer gave. A busy runtime may have left that unread for long.
+    pub fn left_of(&self, said: Duration) -> Duration {
+        said.saturating_sub(self.answered_at.map_or(Duration::ZERO, |at| at.elapsed()))
+    }
+
+    /// The last operation counts as cancelled unless `check` passes.
+    pub async fn confirm<T>(&self, check: impl Future<Output = Result<T>>) -> Result<T> {
+        let running = Running(self);
+        check.await.inspect(|_| std::mem::forget(running))
     }
 
     pub async fn get(&mut self, keys: Vec<Key>) -> Result<Vec<Option<Value>>> {

@@ -5,6 +5,7 @@
 use crate::driver::News;
 use crate::{Client, Error, Holder, Key, Result};
 use leasehold_coordinator::{Answer, InLine, Op};
+use leasehold_net::BootInstant;
 use leasehold_proto::TxnId;
 use std::time::{Duration, Instant};
 use tokio::sync::oneshot;
@@ -29,7 +30,7 @@ pub(crate) async fn wait(
     client: &Client,
     mut line: InLine,
     mut rest: oneshot::Receiver<News>,
-) -> (Result<Answer>, Waited) {
+) -> (Result<Answer>, BootInstant, Waited) {
     let (first, before, mut longest) = (Instant::now(), Duration::from_micros(line.elapsed), None::<Waited>);
     loop {
         let (InLine { key, mut holder, .. }, joined) = (line, Instant::now());
@@ -42,7 +43,7 @@ pub(crate) async fn wait(
         let time = joined.elapsed();
         let waited = longest.filter(|it| it.time > time).unwrap_or(Waited { time, key, holder });
         match news.expect("an operation ends unless it is cancelled") {
-            News::Done(result) => return (result, Waited { time: before + first.elapsed(), ..waited }),
+            News::Done(result, at) => return (result, at, Waited { time: before + first.elapsed(), ..waited }),
             News::InLine(next, later) => (line, rest, longest) = (*next, later, Some(waited)),
         }
     }

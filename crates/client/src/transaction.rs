@@ -369,11 +369,17 @@ impl Transaction {
     ) -> Result<(HoldHandle, Duration)> {
         let publish =
             std::collections::BTreeMap::from_iter(rows.into_iter().map(|(key, value)| (owned(key), owned(value))));
-        self.token().await?;
+        let findable = Some(self.token().await?).filter(|_| self.resumed.is_none() && !publish.is_empty());
         let secret = self.resumed.map_or_else(crate::runtime::random, |(_, secret)| secret);
         let op = Op::Detach { ttl: micros(ttl), secret, wait: micros(self.lock_wait), publish };
-        let result = ask!(self.session, op, Detached);
-        self.note(result).map(|(handle, left)| (handle, Duration::from_micros(left)))
+        let mut result = ask!(self.session, op, Detached).map(|(handle, left)| (handle, Duration::from_micros(left)));
+        if let Ok((handle, said)) = result
+            && self.session.left_of(said) < said / 2
+        {
+            let restart = self.session.client.restart_detached(handle, findable);
+            result = Box::pin(self.session.confirm(restart)).await.map(|left| (handle, left));
+        }
+        self.note(result)
     }
 
     /// For a resumed transaction: the handle that [`Transaction::detach`] will give. If the answer to that is lost, either
