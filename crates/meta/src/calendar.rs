@@ -10,6 +10,7 @@
 //! logs two readings of one time, so that the skip passes for no stretch. When its clock steps, it logs one reading twice, so
 //! that the step passes for no outage.
 
+use super::foreign::is_where_a_leap_lands;
 use super::oracle::RESERVE_MICROS;
 use leasehold_proto::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -66,9 +67,11 @@ struct Stretch {
 impl Stretch {
     fn between(first: Reading, next: Reading, leap: Timestamp) -> Stretch {
         let end = first.wall.saturating_add(next.at.tick().saturating_sub(first.at.tick()));
+        // An earlier restore is known only by where it took the oracle.
+        let has_leapt = first.at < leap && (leap <= next.at || is_where_a_leap_lands(next.at, next.wall));
         // A new leader's oracle has skipped what its predecessor had reserved.
         let meets_next = first.wall == next.wall
-            || (first.at < leap && leap <= next.at && next.wall < end)
+            || (has_leapt && next.wall < end)
             || (next.wall.saturating_sub(PRECISION_MICROS)..=next.wall.saturating_add(RESERVE_MICROS)).contains(&end);
         Stretch { first, end: if meets_next { next.wall } else { end }, last: next.at.tick() }
     }
@@ -223,6 +226,19 @@ mod tests {
         let [_, calendar] = calendars(&[(1_000, 1, 100), (1_100, 5_000, 100)]);
         assert_eq!([1_050, 1_150].map(|wall| place_with(&calendar, wall, 0, 5_000)), [Ok(51), Ok(5_050)]);
         assert_eq!(place_with(&calendar, 1_150, 5_001, 0), Ok(5_050));
+    }
+
+    #[test]
+    fn nor_do_its_earlier_leaps_though_a_clock_that_went_back_among_them_does() {
+        const NOW: u64 = 1_800_000_000;
+        let line = 2 * leasehold_proto::calendar_term(NOW * SECOND) / SECOND;
+        let leaps = [(NOW - 100, 1, 100), (NOW, line, 100), (NOW + 100, line + 200, 100)];
+        let back_and_last = [(NOW + 180, line + 300, 120), (NOW + 300, line + 600, 100)];
+        let [_, calendar] = calendars(&[&leaps[..], &back_and_last].concat());
+        let [floor, leap, latest] = [0, line + 600, line + 700].map(|seconds| Timestamp::from_tick(seconds * SECOND));
+        let place = |wall| calendar.place(wall * SECOND, History { floor, leap, latest }).map(|at| at.tick() / SECOND);
+        let placed = [NOW - 50, NOW + 50, NOW + 150, NOW + 190, NOW + 350].map(place);
+        assert_eq!(placed, [Ok(51), Ok(line + 50), Ok(line + 250), twice(line + 290, line + 310), Ok(line + 650)]);
     }
 
     #[test]

@@ -26,6 +26,12 @@ fn target(backup: Timestamp, unix_micros: u64) -> Timestamp {
     Timestamp::from_tick(line + weeks * WEEK_MICROS)
 }
 
+/// Of the oracle at this time of day. The line draws away from it, so that holds only for a second after a leap.
+pub(super) fn is_where_a_leap_lands(at: Timestamp, unix_micros: u64) -> bool {
+    let past_whole_weeks = at.tick().abs_diff(2 * calendar_term(unix_micros)) % WEEK_MICROS;
+    past_whole_weeks.min(WEEK_MICROS - past_whole_weeks) < 1_000_000
+}
+
 impl Leader {
     /// Before the restore's first row. The oracle must be issuing.
     pub(super) fn restore_foreign(&mut self, cx: &Context, backup: ForeignBackup) -> Response {
