@@ -85,6 +85,21 @@ def a_roots_list_counts_for_a_gateways_whole_chain(w: World, listed: str) -> Non
         is_refused(w, gateway, "revoked", folder)
 
 
+@case(key=["ec", "rsa"])
+def a_list_spares_the_same_number_from_another_authority_of_its_name(w: World, key: str) -> None:
+    create = CREATE if key == "ec" else CREATE.replace("$key", "-newkey rsa:2048 -nodes")
+    counted = ISSUE.replace("-days 90", "-days 90 -set_serial $((n += 1))")
+    old, new = (run(w.folder / it, create + counted + REVOKE.replace("seat-map", "gateway")) for it in ("old", "new"))
+    gateway, folder = Secured(w, new).gateway, new / "checkout"
+    run(folder, f"cat {old}/ca.pem >>ca.pem; cp {old}/revoked.pem .")
+    app = w.client(gateway, tls=str(folder))
+    assert app.get("seat") is None
+
+    run(folder, "cat ../revoked.pem >>revoked.pem")
+    eventually(lambda: not tries(lambda: [app.get("seat")], "unavailable"))
+    is_refused(w, gateway, "revoked", folder)
+
+
 @case()
 def an_intermediate_authority_does_not_let_in_its_roots_other_certificates(w: World) -> None:
     ours = run(w.folder / "ours", CREATE + UNDER_A_ROOT + ISSUE)

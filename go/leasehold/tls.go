@@ -4,6 +4,7 @@ package leasehold
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -31,7 +32,7 @@ type tlsFolder struct {
 	mu      sync.Mutex
 	files   [3]string
 	list    string
-	revoked map[identity]bool
+	revoked map[string]*revocations
 	open    map[*securedConn][]*x509.Certificate
 	failure string
 }
@@ -56,10 +57,37 @@ func identityOf(issuer []byte, serial *big.Int) identity {
 	return identity{string(issuer), serial.String()}
 }
 
+// revocations are one authority's. They have no signer if ca.pem lacked it.
+type revocations struct {
+	signer *x509.Certificate
+	listed map[identity]bool
+}
+
+// has spares a certificate from another authority of the same name.
+func (r *revocations) has(one *x509.Certificate) bool {
+	id := identityOf(one.RawIssuer, one.SerialNumber)
+	return r.listed[id] && (r.signer == nil || id.issuer == "" ||
+		r.signer.CheckSignature(one.SignatureAlgorithm, one.RawTBSCertificate, one.Signature) == nil)
+}
+
 func (f *tlsFolder) isRevoked(chain []*x509.Certificate) bool {
-	return slices.ContainsFunc(chain, func(one *x509.Certificate) bool {
-		return f.revoked[identityOf(one.RawIssuer, one.SerialNumber)]
-	})
+	for _, revoked := range f.revoked {
+		if slices.ContainsFunc(chain, revoked.has) {
+			return true
+		}
+	}
+	return false
+}
+
+func (f *tlsFolder) revocationsOf(list *x509.RevocationList) *revocations {
+	key, fresh := "", &revocations{listed: map[identity]bool{}}
+	for block, rest := pem.Decode([]byte(f.files[0])); block != nil; block, rest = pem.Decode(rest) {
+		if authority, err := x509.ParseCertificate(block.Bytes); err == nil && list.CheckSignatureFrom(authority) == nil {
+			key, fresh.signer = string(authority.Raw), authority
+		}
+	}
+	f.revoked[key] = cmp.Or(f.revoked[key], fresh)
+	return f.revoked[key]
 }
 
 type securedConn struct {
@@ -73,7 +101,7 @@ func readTLSFolder(path string) (*tlsFolder, error) {
 	if err != nil {
 		return nil, invalid("cannot find the TLS folder: %v", err)
 	}
-	folder := &tlsFolder{path: path, revoked: map[identity]bool{}, open: map[*securedConn][]*x509.Certificate{}}
+	folder := &tlsFolder{path: path, revoked: map[string]*revocations{}, open: map[*securedConn][]*x509.Certificate{}}
 	if err := folder.readCertificates(); err != nil {
 		return nil, err
 	}
@@ -155,8 +183,9 @@ func (f *tlsFolder) readRevoked() error {
 		if err != nil {
 			return f.unusable(name, err)
 		}
+		revoked := f.revocationsOf(list)
 		for _, entry := range list.RevokedCertificateEntries {
-			f.revoked[identityOf(list.RawIssuer, entry.SerialNumber)] = true
+			revoked.listed[identityOf(list.RawIssuer, entry.SerialNumber)] = true
 		}
 	}
 	f.list = string(text)

@@ -6,7 +6,7 @@
  * Invariant: files that cannot be used never replace those that can.
  */
 
-import { X509Certificate } from "node:crypto";
+import { verify, X509Certificate } from "node:crypto";
 import { lstatSync, readFileSync } from "node:fs";
 import { join, resolve } from "node:path";
 import { checkServerIdentity, createSecureContext, type PeerCertificate, type SecureContext } from "node:tls";
@@ -34,7 +34,8 @@ export class TlsFolder {
   certificates: Certificates;
   /** The process may change its directory. */
   readonly #absolute: string;
-  readonly #revoked = new Set<string>();
+  /** By the authority that has signed the list, in PEM. That is empty if `ca.pem` lacked it. */
+  readonly #revoked = new Map<string, Set<string>>();
   #list: string | undefined;
   #failure = "";
 
@@ -46,7 +47,7 @@ export class TlsFolder {
 
   /** It only grows. */
   get revocations(): number {
-    return this.#revoked.size;
+    return [...this.#revoked.values()].reduce((sum, listed) => sum + listed.size, 0);
   }
 
   /**
@@ -55,12 +56,10 @@ export class TlsFolder {
    */
   isRevoked(peer: PeerCertificate, { ca }: Certificates): boolean {
     if (this.#revoked.size === 0) return false;
-    const blocks = ca.match(/-----BEGIN CERTIFICATE-----[^-]+-----END CERTIFICATE-----/g) ?? [];
-    const authorities = blocks.map((block) => new X509Certificate(block));
+    const authorities = authoritiesIn(ca);
     for (let link: Chain = peer, seen = new Set<Chain>(); !seen.has(link);) {
-      const { issuer, serialNumber } = AsnConvert.parse(link.raw, Certificate).tbsCertificate;
-      if (this.#revoked.has(identity(issuer, serialNumber))) return true;
       const [certificate, next] = [new X509Certificate(link.raw), link.issuerCertificate];
+      if (this.#isListed(certificate)) return true;
       if (authorities.some(({ publicKey }) => certificate.verify(publicKey))) return false;
       if (!next || !certificate.verify(new X509Certificate(next.raw).publicKey)) break;
       seen.add(link);
@@ -100,6 +99,14 @@ export class TlsFolder {
     this.#failure = failure;
   }
 
+  /** A list spares the certificates of another authority of the same name. */
+  #isListed(certificate: X509Certificate): boolean {
+    const { issuer, serialNumber } = AsnConvert.parse(certificate.raw, Certificate).tbsCertificate;
+    const isMeant = (signer: string) =>
+      !signer || isRandom(serialNumber) || certificate.verify(new X509Certificate(signer).publicKey);
+    return [...this.#revoked].some(([signer, listed]) => listed.has(identity(issuer, serialNumber)) && isMeant(signer));
+  }
+
   #readCertificates(earlier?: Certificates): Certificates {
     const [ca, cert, key] = [this.#read("ca.pem"), this.#read("cert.pem"), this.#read("key.pem")];
     if (ca === earlier?.ca && cert === earlier.cert && key === earlier.key) return earlier;
@@ -114,7 +121,14 @@ export class TlsFolder {
     const name = "revoked.pem";
     if (!this.#using(name, () => lstatSync(join(this.#absolute, name), { throwIfNoEntry: false }))) return;
     const pem = this.#read(name);
-    if (pem !== this.#list) for (const one of this.#using(name, () => revokedBy(pem))) this.#revoked.add(one);
+    if (pem === this.#list) return;
+    for (const list of this.#using(name, () => listsIn(pem))) {
+      const signer = authoritiesIn(this.certificates.ca).find((authority) => hasSigned(authority, list));
+      const [key, { issuer, revokedCertificates = [] }] = [signer?.toString() ?? "", list.tbsCertList];
+      for (const { userCertificate } of revokedCertificates) {
+        this.#revoked.set(key, (this.#revoked.get(key) ?? new Set<string>()).add(identity(issuer, userCertificate)));
+      }
+    }
     this.#list = pem;
   }
 
@@ -131,18 +145,33 @@ export class TlsFolder {
   }
 }
 
-function revokedBy(pem: string): string[] {
+function authoritiesIn(pem: string): X509Certificate[] {
+  const blocks = pem.match(/-----BEGIN CERTIFICATE-----[^-]+-----END CERTIFICATE-----/g) ?? [];
+  return blocks.map((block) => new X509Certificate(block));
+}
+
+/** A list that is signed in another way counts by its issuer's name alone. */
+function hasSigned({ publicKey }: X509Certificate, { tbsCertList, signature }: CertificateList): boolean {
+  const digests = ["rsa", "ec"].includes(publicKey.asymmetricKeyType ?? "") ? ["sha256", "sha384", "sha512"] : [null];
+  const signed = Buffer.from(AsnConvert.serialize(tbsCertList));
+  return digests.some((digest) => verify(digest, signed, publicKey, Buffer.from(signature)));
+}
+
+function listsIn(pem: string): CertificateList[] {
   const blocks = pem.split("-----BEGIN").slice(1);
   if (blocks.length === 0) throw new Error("it holds no revocation list");
-  return blocks.flatMap((block) => {
+  return blocks.map((block) => {
     const base64 = /^ X509 CRL-----([^-]+)-----END/.exec(block)?.[1];
     if (!base64) throw new Error("it holds something other than whole revocation lists");
-    const list = AsnConvert.parse(Buffer.from(base64, "base64"), CertificateList).tbsCertList;
-    return (list.revokedCertificates ?? []).map((entry) => identity(list.issuer, entry.userCertificate));
+    return AsnConvert.parse(Buffer.from(base64, "base64"), CertificateList);
   });
 }
 
+function isRandom(serial: ArrayBuffer): boolean {
+  return serial.byteLength >= RANDOM_SERIAL_BYTES;
+}
+
 function identity(issuer: Name, serial: ArrayBuffer): string {
-  const parts = serial.byteLength < RANDOM_SERIAL_BYTES ? [AsnConvert.serialize(issuer), serial] : [serial];
+  const parts = isRandom(serial) ? [serial] : [AsnConvert.serialize(issuer), serial];
   return parts.map((der) => Buffer.from(der).toString("hex")).join();
 }

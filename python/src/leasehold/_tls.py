@@ -9,14 +9,14 @@ import contextlib
 import logging
 import os
 import ssl
-from collections.abc import Hashable, Iterable, Iterator
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
 import grpc
 
 from leasehold import errors
-from leasehold._revoked import has_no_intermediate, identity, listed_in
+from leasehold._revoked import Revoked, has_no_intermediate
 
 Trusted = frozenset[bytes] | None
 """The gateways' certificates that a gRPC channel takes, or else all that the authority has signed."""
@@ -41,8 +41,8 @@ class Tls:
         self.files = Files(b"", b"", b"")
         """Those that have passed the check. gRPC would take any, and fail only later, without a reason."""
         self._list: bytes | None = None
-        self._revoked: set[Hashable] = set()
-        self._chains: dict[bytes, set[Hashable]] = {}
+        self._revoked = Revoked()
+        self._chains: dict[bytes, tuple[bytes, ...]] = {}
         """For a gateway's certificate: itself, and the intermediate authorities that it was last shown with."""
         self._failure = self._read_certificates(is_first=True) or self._read_list()
         if self._failure:
@@ -66,12 +66,12 @@ class Tls:
         return trusted is not None and all(map(self._accepts, trusted))
 
     def note_chain(self, certificate: bytes, intermediates: Iterable[bytes] = ()) -> None:
-        self._chains[certificate] = set(map(identity, (certificate, *intermediates)))
+        self._chains[certificate] = (certificate, *intermediates)
 
     def _accepts(self, certificate: bytes) -> bool:
         if certificate not in self._chains and has_no_intermediate(certificate, self.files.authorities):
             self.note_chain(certificate)
-        return certificate in self._chains and self._revoked.isdisjoint(self._chains[certificate])
+        return certificate in self._chains and not any(map(self._revoked.has, self._chains[certificate]))
 
     def credentials(self, trusted: Trusted) -> grpc.ChannelCredentials:
         roots, key, chain = (file.removeprefix(b"\xef\xbb\xbf") for file in self.files)
@@ -86,7 +86,8 @@ class Tls:
         """Says what is wrong with it, if anything."""
         try:
             if os.path.lexists(path := self._path / "revoked.pem") and (pem := path.read_bytes()) != self._list:
-                self._list, self._revoked = pem, self._revoked | listed_in(pem)
+                self._revoked.add(pem, self.files.authorities)
+                self._list = pem
         except (OSError, ValueError) as error:
             return f"cannot use revoked.pem in {self.folder} for TLS: {error}"
         return None

@@ -19,6 +19,7 @@ import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.KeyStore;
 import java.security.PrivateKey;
+import java.security.PublicKey;
 import java.security.Signature;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateException;
@@ -30,7 +31,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
@@ -72,7 +75,9 @@ final class TlsFolder {
     }
 
     final Path path;
-    private final Set<Identity> revoked = ConcurrentHashMap.newKeySet();
+    /** By the key that has signed the list, if ca.pem had that. */
+    private final Map<Optional<PublicKey>, Set<Identity>> revoked = new ConcurrentHashMap<>();
+
     private volatile Certificates certificates;
     private String list;
     private String failures = "";
@@ -97,9 +102,31 @@ final class TlsFolder {
     }
 
     private boolean isRevoked(Certificate[] chain) {
-        return Arrays.stream(chain)
-                .map(X509Certificate.class::cast)
-                .anyMatch(one -> revoked.contains(new Identity(one.getIssuerX500Principal(), one.getSerialNumber())));
+        return Arrays.stream(chain).map(X509Certificate.class::cast).anyMatch(this::isListed);
+    }
+
+    /** A list spares the certificates of another authority of the same name. */
+    private boolean isListed(X509Certificate one) {
+        var identity = new Identity(one.getIssuerX500Principal(), one.getSerialNumber());
+        return revoked.entrySet().stream()
+                .filter(listed -> listed.getValue().contains(identity))
+                .map(Map.Entry::getKey)
+                .anyMatch(signer -> signer.isEmpty()
+                        || identity.issuer().equals(Identity.ANY)
+                        || hasSigned(signer.get(), one::verify));
+    }
+
+    private interface Signed {
+        void verify(PublicKey key) throws GeneralSecurityException;
+    }
+
+    private static boolean hasSigned(PublicKey key, Signed signed) {
+        try {
+            signed.verify(key);
+            return true;
+        } catch (GeneralSecurityException e) {
+            return false;
+        }
     }
 
     /** Takes up the files that are usable. */
@@ -170,9 +197,13 @@ final class TlsFolder {
             for (byte[] der : lists) {
                 var one = (X509CRL) CertificateFactory.getInstance("X.509").generateCRL(new ByteArrayInputStream(der));
                 if (one.getRevokedCertificates() == null) continue;
-                one.getRevokedCertificates()
-                        .forEach(entry ->
-                                revoked.add(new Identity(one.getIssuerX500Principal(), entry.getSerialNumber())));
+                var signer = Arrays.stream(certificates.authorities().getAcceptedIssuers())
+                        .map(X509Certificate::getPublicKey)
+                        .filter(key -> hasSigned(key, one::verify))
+                        .findFirst();
+                var listed = revoked.computeIfAbsent(signer, unused -> ConcurrentHashMap.newKeySet());
+                for (var entry : one.getRevokedCertificates())
+                    listed.add(new Identity(one.getIssuerX500Principal(), entry.getSerialNumber()));
             }
             list = text;
         } catch (GeneralSecurityException | IllegalArgumentException e) {
