@@ -18,6 +18,11 @@ const APPLY_BYTES: usize = 64 << 10;
 /// And this much while the next append would wait for it.
 const BETWEEN_ANSWERS: usize = 4 << 10;
 
+/// A leader that has yet to serve applies so much more for each call that it has had to read, up to so many. That takes a few
+/// times as long as the call, so callers that keep asking cannot put off the start that they wait for.
+const FOR_AN_EARLY_CALL: usize = 1 << 10;
+const MOST_EARLY_CALLS: usize = 1_000;
+
 #[derive(Default)]
 pub(super) struct Answering {
     /// As of the last tick.
@@ -36,13 +41,13 @@ impl Node {
 
 impl Io {
     /// About how much of its log the replica applies in this round. The meta group's entries are few, and may have a map.
-    pub fn apply_bytes(&self, raft: &Consensus) -> usize {
+    pub fn apply_bytes(&self, raft: &Consensus, early_calls: usize) -> usize {
         let gives_way = self.answering.comes_first
             && raft.group != META
             && raft.leader().is_some_and(|leader| leader != self.id)
             && raft.holding.may_put_off_applying();
         match (gives_way, self.answering.has_input) {
-            (false, _) => APPLY_BYTES,
+            (false, _) => APPLY_BYTES + FOR_AN_EARLY_CALL * early_calls.min(MOST_EARLY_CALLS),
             (true, false) => BETWEEN_ANSWERS,
             (true, true) => 0,
         }

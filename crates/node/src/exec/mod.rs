@@ -284,7 +284,8 @@ impl Executor {
         if next > committed || state.is_full(raft) {
             return Ok(());
         }
-        let limit = io.apply_bytes(raft);
+        let early_calls = self.leader.as_mut().map_or(0, |leader| std::mem::take(&mut leader.early_calls));
+        let limit = io.apply_bytes(raft, early_calls);
         if limit == 0 {
             io.wake_at(io.now, raft.group);
             return Ok(());

@@ -48,6 +48,8 @@ pub(super) struct Leader {
     /// The machine gets its tick after the round's input, so that no lease is judged while its renewal waits.
     tick_due: bool,
     answers: Answers,
+    /// The calls that have come before it serves, since it last applied entries.
+    pub early_calls: usize,
 }
 
 impl Leader {
@@ -169,8 +171,8 @@ impl Executor {
 
     pub fn take_office(&mut self, now: u64, first_entry: u64) {
         self.flow_control.take_office(now);
-        self.leader =
-            Some(Leader { phase: Phase::Starting(first_entry), tick_due: false, answers: Answers::default() });
+        let (tick_due, answers, early_calls) = Default::default();
+        self.leader = Some(Leader { phase: Phase::Starting(first_entry), tick_due, answers, early_calls });
     }
 
     /// Proposes what the machine has concluded, and keeps further work for the next leader.
@@ -193,7 +195,8 @@ impl Executor {
     /// Work that has just come. It is served at once, or waits in the reactor's queue.
     pub fn work(&mut self, io: &mut Io, raft: &mut Consensus, mut queued: Queued) {
         queued.work = match queued.work {
-            Work::Call(from, request, layout) if self.leader.is_some() => {
+            Work::Call(from, request, layout) if let Some(leader) = &mut self.leader => {
+                leader.early_calls += usize::from(matches!(leader.phase, Phase::Starting(_)));
                 // It will refuse the call, and the map that it lacks may be too large for its links.
                 if layout as usize > io.map.shards.len() {
                     raft.test_links(io);

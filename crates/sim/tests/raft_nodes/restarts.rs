@@ -1,7 +1,8 @@
 //! Nothing that a replica said before it restarted counts afterwards, since its disk may have gone back.
 
 use crate::cluster::{Cluster, Host, SHARD};
-use leasehold_proto::NodeId;
+use leasehold_node::Tuning;
+use leasehold_proto::{NodeId, Request};
 use leasehold_sim::disk::MemoryDisk;
 
 /// Node 1 leads.
@@ -207,4 +208,28 @@ fn start_elsewhere(cluster: &mut Cluster, id: NodeId) -> Host {
     let left = std::mem::replace(cluster.host(id), elsewhere);
     cluster.start(id);
     left
+}
+
+/// A round that reads many calls takes long, so the replay must not need as many of those as it would of empty ones.
+#[test]
+fn a_leader_replays_its_log_in_fewer_rounds_while_calls_fill_them() {
+    let [quiet, busy] = [0, 1_000].map(|calls| {
+        let tune = |tuning: &mut Tuning| (tuning.checkpoint_bytes, tuning.cached_bytes) = (64 << 20, 1 << 20);
+        let mut cluster = Cluster::unborn(1, 3, tune).founded(1, 1, 600_000);
+        for row in 0..850 {
+            let Request::Commit(mut commit) = cluster.writing(&format!("row{row}")) else { unreachable!() };
+            commit.writes[0].value = Some(vec![7; 70_000].into());
+            cluster.send(1, SHARD, Request::Commit(commit));
+            cluster.step();
+        }
+        (1..=3).for_each(|id| cluster.kill(id));
+        (1..=3).for_each(|id| cluster.start(id));
+        cluster.wait_for(5_000, |cluster| cluster.replica(1, SHARD).unwrap().leader.is_some());
+        let leader = cluster.replica(1, SHARD).unwrap().leader.unwrap();
+        cluster.wait_for(5_000, |cluster| {
+            (0..calls).for_each(|_| _ = cluster.send(leader, SHARD, Request::Check { calls: Vec::new() }));
+            cluster.leader(SHARD).is_some()
+        })
+    });
+    assert!(quiet > 100 && 2 * busy < quiet, "{busy} rounds, and {quiet} without calls");
 }
