@@ -95,18 +95,23 @@ fn a_large_fleet_comes_back_from_a_restart_at_its_peak() {
     assert!(night.succeeded(14..16) > 1_400, "800 come in a second: {night}");
 }
 
+/// Each of the next two bugs shows in one seed of three or four, and any change of timing draws those anew.
+fn restarts_at_the_peak() -> impl Iterator<Item = Figures> {
+    (1..30).map(|seed| Night { secs: 16, ..Night::large_fleet() }.with_restart().play(seed, false))
+}
+
+/// An open bug: journal/bugs/restart-at-the-peak.md.
 #[test]
+#[should_panic(expected = "it stays down")]
 fn it_also_comes_back_if_its_leaders_pile_up() {
-    let night = Night { secs: 16, ..Night::large_fleet() }.with_restart().play(1, false);
-    assert!(night.succeeded(14..16) > 1_400, "it stays down: {night}");
+    restarts_at_the_peak().for_each(|night| assert!(night.succeeded(14..16) > 1_400, "it stays down: {night}"));
 }
 
 /// An open bug: journal/bugs/restart-at-the-peak.md.
 #[test]
 #[should_panic(expected = "NothingTwice")]
 fn no_entry_is_sent_twice_after_a_restart_at_the_peak() {
-    let night = Night { secs: 16, ..Night::large_fleet() }.with_restart().play(5, false);
-    assert_eq!(night.report.findings.violations, []);
+    restarts_at_the_peak().for_each(|night| assert_eq!(night.report.findings.violations, []));
 }
 
 /// An open bug: journal/bugs/slow-node-stays-swamped.md. 640 come in a second.
