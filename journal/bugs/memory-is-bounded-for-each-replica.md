@@ -10,6 +10,7 @@ Also, a flushed memtable was freed by its store's flusher, behind every flush th
 **Fix.** [One budget](../one-memory-budget.md) for the node. Flushed memtables are freed by a thread that never waits for the disk.
 
 **Why the tests missed it.** They bounded one replica's log, and no seed came near a bound of 256 MiB. A twelfth of the small seeds now have a budget of 256 KiB.
+At first those with values of 600 KiB had it too, and seed 87 failed: its leader refused a reader, since one value was more than the whole budget. No node can be started so. Such seeds now have room for 128 values, as the least real budget has.
 
 **Tests.** `a_node_whose_disk_hangs_keeps_no_more_log_in_memory_for_having_more_shards`, `a_follower_whose_store_has_used_up_the_budget_stops_applying_until_it_has_flushed`,
 `writes_beyond_one_memtable_count_as_overflow_until_they_are_flushed`, and those of `node/src/budget.rs`.

@@ -301,7 +301,8 @@ impl Mix {
         // These go together only so that no seed needs another draw.
         tuning.calls_in_order = [0, 2, usize::MAX][tuning.cached_bytes.min(1_000) / 500];
         if (tuning.cached_bytes, tuning.retained_bytes) == (0, 500) {
-            tuning.budget_bytes = 256 << 10;
+            // A real node's has room for at least 128 of the largest values.
+            tuning.budget_bytes = if large_value > 0.0 { 128 * (600 << 10) } else { 256 << 10 };
         }
         // History is collected only after some seconds of peace, so some runs are long and sparse.
         let stretch = pick(rng, &[1, 1, 1, 1, 1, 1, 1, 3]);
