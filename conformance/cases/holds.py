@@ -206,6 +206,23 @@ def a_block_does_not_end_well_after_its_detach_failed(w: World) -> None:
     assert (w.db.get(w.key), w.db.held(w.key)) == (None, [w.key])
 
 
+@case(slow=True)
+def a_slow_detach_does_not_keep_a_later_one_from_shortening_the_hold(w: World) -> None:
+    rival = w.db.transaction()
+    rival.lock([w.key])
+    with w.client(lock_wait_ms=LONG_MS).transaction() as txn:
+        txn.put(w.key, "ann")
+        detached = later(txn.detach, 12_000)
+        time.sleep(6.5)
+        rival.leave()
+        handle = detached.result()
+    with w.db.resume(handle) as txn:
+        handle = txn.detach(3000)
+    time.sleep(3.5)
+    with fails("expired"):
+        w.db.resume(handle)
+
+
 @case()
 def a_slow_resume_is_not_taken_for_a_dead_gateway(w: World) -> None:
     handle, (gateway, links) = paid_hold(w, 60_000), w.gateway_with_links()

@@ -152,7 +152,7 @@ func (c *Client) Extend(ctx context.Context, handle string, ttl time.Duration) (
 	if err = cmp.Or(err, checkText("a handle", handle)); err != nil {
 		return 0, err
 	}
-	return extend(ctx, c.calls, handle, ms)
+	return extend(ctx, c.calls, &pb.ExtendHoldRequest{Handle: handle, TtlMs: ms})
 }
 
 // FindHold returns the open hold that publishes a key, or nil.

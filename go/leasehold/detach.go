@@ -54,7 +54,7 @@ func (t *Txn) detach(ctx context.Context, request *pb.Request) (string, error) {
 	if err = cmp.Or(err, t.check(answer)); err != nil {
 		return "", err
 	}
-	if err := t.confirm(ctx, answer, request.GetDetach().TtlMs, began); err != nil {
+	if err := t.confirm(ctx, answer, began); err != nil {
 		t.fail(err)
 		return "", err
 	}
@@ -73,7 +73,7 @@ func (t *Txn) publish(ctx context.Context, request *pb.Request) (string, error) 
 	answer, err := t.exchange(ctx, request)
 	if answer.GetHandle() != "" {
 		noteCommit(answer.PublishedBy)
-		if err = t.confirm(ctx, answer, request.GetDetach().TtlMs, began); errors.Is(err, ErrRolledBack) {
+		if err = t.confirm(ctx, answer, began); errors.Is(err, ErrRolledBack) {
 			t.close(rolledBack, err)
 			return "", err
 		}
@@ -94,12 +94,12 @@ func (t *Txn) publish(ctx context.Context, request *pb.Request) (string, error) 
 }
 
 // confirm starts the ttl again if half of the hold's time may have gone.
-func (t *Txn) confirm(ctx context.Context, answer *pb.Response, ttlMs uint32, began time.Time) error {
+func (t *Txn) confirm(ctx context.Context, answer *pb.Response, began time.Time) error {
 	if until(began.Add(duration(answer.GetLeftMs())/2)) > 0 {
 		return nil
 	}
 	err := t.insist(ctx, func(ctx context.Context) error {
-		_, err := extend(ctx, t.link.pool, answer.GetHandle(), ttlMs)
+		_, err := extend(ctx, t.link.pool, &pb.ExtendHoldRequest{Handle: answer.GetHandle(), TtlMs: 1, Restarts: true})
 		return err
 	})
 	// Somebody has found it, or had its handle beforehand.
@@ -110,10 +110,10 @@ func (t *Txn) confirm(ctx context.Context, answer *pb.Response, ttlMs uint32, be
 }
 
 // extend returns the time that is sure to be left. If that is under half of what the answer says, it asks once more.
-func extend(ctx context.Context, p *pool, handle string, ttlMs uint32) (time.Duration, error) {
+func extend(ctx context.Context, p *pool, request *pb.ExtendHoldRequest) (time.Duration, error) {
 	for _, isLast := range []bool{false, true} {
 		began := time.Now()
-		answer, err := ask(ctx, p, &pb.ExtendHoldRequest{Handle: handle, TtlMs: ttlMs}, (*connection).ExtendHold, errorIn)
+		answer, err := ask(ctx, p, request, (*connection).ExtendHold, errorIn)
 		if err != nil {
 			return 0, err
 		}

@@ -3241,7 +3241,10 @@ type ExtendHoldRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Handle string                 `protobuf:"bytes,1,opt,name=handle,proto3" json:"handle,omitempty"`
 	// The hold lasts at least this long from now, unless its `max_hold_ms` ends sooner. From 1 to 86,400,000.
-	TtlMs         uint32 `protobuf:"varint,2,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	TtlMs uint32 `protobuf:"varint,2,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	// Starts the ttl of the detach that gave this handle again, in place of `ttl_ms`. Unlike an extension, it lets a later
+	// detach shorten the hold. Give a `ttl_ms` of 1, so that a gateway of 0.5.0 only tells the time that is left.
+	Restarts      bool `protobuf:"varint,3,opt,name=restarts,proto3" json:"restarts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3288,6 +3291,13 @@ func (x *ExtendHoldRequest) GetTtlMs() uint32 {
 		return x.TtlMs
 	}
 	return 0
+}
+
+func (x *ExtendHoldRequest) GetRestarts() bool {
+	if x != nil {
+		return x.Restarts
+	}
+	return false
 }
 
 type HoldExtended struct {
@@ -4800,10 +4810,11 @@ const file_leasehold_v1_gateway_proto_rawDesc = "" +
 	"\x06Holder\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\tR\vtransaction\x12\x17\n" +
 	"\x04name\x18\x02 \x01(\tH\x00R\x04name\x88\x01\x01B\a\n" +
-	"\x05_name\"B\n" +
+	"\x05_name\"^\n" +
 	"\x11ExtendHoldRequest\x12\x16\n" +
 	"\x06handle\x18\x01 \x01(\tR\x06handle\x12\x15\n" +
-	"\x06ttl_ms\x18\x02 \x01(\rR\x05ttlMs\"R\n" +
+	"\x06ttl_ms\x18\x02 \x01(\rR\x05ttlMs\x12\x1a\n" +
+	"\brestarts\x18\x03 \x01(\bR\brestarts\"R\n" +
 	"\fHoldExtended\x12)\n" +
 	"\x05error\x18\x01 \x01(\v2\x13.leasehold.v1.ErrorR\x05error\x12\x17\n" +
 	"\aleft_ms\x18\x02 \x01(\rR\x06leftMs\"#\n" +

@@ -161,7 +161,7 @@ export class Client {
   /** Keeps a detached transaction for at least `ttlMs` from now, under the same handle. Gives the time that it has left. */
   async extend(handle: string, ttlMs: number, options: CallOptions = {}): Promise<number> {
     checkOptions(options, ["signal"]);
-    const request = { handle: text("a handle", handle), ttlMs: milliseconds("ttlMs", ttlMs) };
+    const request = { handle: text("a handle", handle), ttlMs: milliseconds("ttlMs", ttlMs), restarts: false };
     return this.#gateways.extend(request, options.signal);
   }
 

@@ -224,7 +224,7 @@ export class Transaction {
       });
       if ((answer.ended ?? answer.error)?.kind === "unavailable") answer = (await recover()) ?? answer;
       const { handle = "" } = this.#check(answer);
-      await this.#confirm(answer, detach.ttlMs, began).catch((error: unknown) => {
+      await this.#confirm(answer, began).catch((error: unknown) => {
         this.#fail(error);
         throw error;
       });
@@ -323,9 +323,9 @@ export class Transaction {
   }
 
   /** Starts the ttl again if half of the hold's time may have gone. */
-  async #confirm({ handle = "", leftMs }: Answer, ttlMs: number, began: number): Promise<void> {
+  async #confirm({ handle = "", leftMs }: Answer, began: number): Promise<void> {
     if (now() < began + leftMs / 2) return;
-    await this.#link.gateways.extend({ handle, ttlMs }).catch((error: unknown) => {
+    await this.#link.gateways.extend({ handle, ttlMs: 1, restarts: true }).catch((error: unknown) => {
       // Somebody has found it, or had its handle beforehand.
       if (!(error instanceof AlreadyCommitted || error instanceof HandleReplaced)) throw error;
     });
@@ -340,7 +340,7 @@ export class Transaction {
     try {
       answer = await this.#exchange({ detach, after: lastCommit() });
       if (answer.publishedBy) noteCommit(answer.publishedBy);
-      if (answer.handle !== undefined) await this.#confirm(answer, detach.ttlMs, began);
+      if (answer.handle !== undefined) await this.#confirm(answer, began);
     } catch (error) {
       if (answer && error instanceof RolledBack) {
         this.#close("rolledBack", { error });

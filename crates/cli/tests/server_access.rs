@@ -405,7 +405,7 @@ async fn a_resume_brings_a_limited_application_nothing_beyond_its_limits() {
         ("reader", ours, forbidden),
         ("seats", ours, None),
     ] {
-        let extend = api::ExtendHoldRequest { handle: handle.to_string(), ttl_ms: 60_000 };
+        let extend = api::ExtendHoldRequest { handle: handle.to_string(), ttl_ms: 60_000, restarts: false };
         let extended = shop.gateway(name).await.extend_hold(extend).await.unwrap().into_inner();
         assert_eq!(extended.error.map(|error| error.kind).as_deref(), error, "{name}: {handle}");
         let resume = api::Request { call: Some(Grpc::Resume(handle.to_string())), ..Default::default() };

@@ -1,7 +1,7 @@
 //! Extends holds, and tells what an application can learn of other transactions' locks.
 
 use crate::driver::micros;
-use crate::session::ask;
+use crate::session::{Session, ask};
 use crate::{Called, Client, Error, HoldHandle, Holder, Key, Portion, Range, Result, Token, Value};
 use leasehold_coordinator::Op;
 use leasehold_net::BootInstant;
@@ -41,20 +41,22 @@ impl Client {
     /// Gives the time that is left. That is well under `ttl` only if the transaction's `max_hold` ends sooner.
     pub async fn extend(&self, handle: HoldHandle, ttl: Duration) -> Result<Duration> {
         self.before_refusing(Some(handle.cluster)).await?;
-        self.prolong(|| Op::Extend { handle, ttl: micros(ttl) }).await
+        Client::prolong(self.session()?, || Op::Extend { handle, ttl: micros(ttl) }).await
     }
 
     /// Starts the ttl of the hold's last detach again, for a caller that has only now heard of that detach.
     #[doc(hidden)]
     pub async fn restart_ttl(&self, handle: HoldHandle) -> Result<Duration> {
         self.before_refusing(Some(handle.cluster)).await?;
-        self.prolong(|| Op::Restart(handle)).await
+        // A restart counts from the coordinator's last reading of the shard's clock, and this one's answer renews that.
+        let mut session = self.session()?;
+        session.run(Op::Restart(handle)).await?;
+        Client::prolong(session, || Op::Restart(handle)).await
     }
 
     /// Asks once more if half of the time that the answer gives has gone when it is read.
-    async fn prolong(&self, op: impl Fn() -> Op) -> Result<Duration> {
+    async fn prolong(mut session: Session, op: impl Fn() -> Op) -> Result<Duration> {
         for is_last in [false, true] {
-            let mut session = self.session()?;
             let said = Duration::from_micros(ask!(session, op(), Extended)?);
             let left = session.left_of(said);
             if left >= said / 2 || (is_last && !left.is_zero()) {

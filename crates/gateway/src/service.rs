@@ -267,8 +267,11 @@ impl Gateway for Methods {
         &self,
         request: tonic::Request<api::ExtendHoldRequest>,
     ) -> Result<tonic::Response<api::HoldExtended>, Status> {
-        self.answer(request, async |Service { db, .. }, api::ExtendHoldRequest { handle, ttl_ms }| {
-            let extended = async { db.extend(handle.parse()?, Duration::from_millis(ttl_ms.into())).await };
+        self.answer(request, async |Service { db, .. }, api::ExtendHoldRequest { handle, ttl_ms, restarts }| {
+            let extended = async {
+                let (handle, ttl) = (handle.parse()?, Duration::from_millis(ttl_ms.into()));
+                if restarts { db.restart_ttl(handle).await } else { db.extend(handle, ttl).await }
+            };
             Ok(match extended.await {
                 Ok(left) => api::HoldExtended { error: None, left_ms: left.as_millis() as u32 },
                 Err(error) => api::HoldExtended { error: Some(error.into()), left_ms: 0 },

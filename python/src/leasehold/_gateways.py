@@ -220,11 +220,11 @@ class Gateways:
         _order.note_commit(answer.timestamp)
         return answer
 
-    async def extend(self, handle: str, ttl_ms: int) -> float:
+    async def extend(self, request: pb.ExtendHoldRequest) -> float:
         """Gives the seconds that are sure to be left. If they are under half of the answer's, it asks once more."""
         for is_last in False, True:
             began = now()
-            answer = await self.ask("ExtendHold", pb.ExtendHoldRequest(handle=handle, ttl_ms=ttl_ms), pb.HoldExtended)
+            answer = await self.ask("ExtendHold", request, pb.HoldExtended)
             if answer.HasField("error"):
                 raise errors._from_message(answer.error)
             if (left := began + answer.left_ms / 1000 - now()) > (0 if is_last else answer.left_ms / 2000):

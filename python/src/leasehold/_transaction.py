@@ -257,7 +257,7 @@ class Transaction:
             except errors.Unavailable as error:
                 answer = await self._finish_detach(error)
             try:
-                await self._confirm(answer, request.detach.ttl_ms, began)
+                await self._confirm(answer, began)
             except errors.Error as error:
                 self._fail(error)
                 self._lose_handle()
@@ -423,7 +423,7 @@ class Transaction:
             began, answer = now(), (await self._exchange(request))[0]
             if answer.HasField("handle"):
                 _order.note_commit(answer.published_by)
-                await self._confirm(answer, request.detach.ttl_ms, began)
+                await self._confirm(answer, began)
         except BaseException as error:
             if self._link.is_decided and isinstance(error, errors.RolledBack):
                 self._close(_State.ROLLED_BACK, copy.copy(error))
@@ -448,7 +448,7 @@ class Transaction:
                 await self._give_back()
         return _check(answer).handle
 
-    async def _confirm(self, answer: pb.Response, ttl_ms: int, began: float) -> None:
+    async def _confirm(self, answer: pb.Response, began: float) -> None:
         """Starts the ttl again if half of the hold's time may have gone."""
         if now() < began + answer.left_ms / 2000:
             return
@@ -456,7 +456,7 @@ class Transaction:
         try:
             # Somebody has found it, or had its handle beforehand.
             with contextlib.suppress(errors.AlreadyCommitted, errors.HandleReplaced):
-                await self._link.gateways.extend(answer.handle, ttl_ms)
+                await self._link.gateways.extend(pb.ExtendHoldRequest(handle=answer.handle, ttl_ms=1, restarts=True))
         except errors.RolledBack:
             self._link.is_decided = True
             raise

@@ -143,7 +143,7 @@ class Client:
         Gives the seconds that are sure to be left. Those are well under `ttl` only if its `max_hold` ends sooner, or
         answers are slow.
         """
-        return await self._gateways.extend(handle, milliseconds(ttl))
+        return await self._gateways.extend(pb.ExtendHoldRequest(handle=handle, ttl_ms=milliseconds(ttl)))
 
     async def find_hold(self, key: Data) -> FoundHold | None:
         """The open hold that publishes the key. After its end, or once it has withdrawn the row, `None`."""

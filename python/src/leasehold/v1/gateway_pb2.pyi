@@ -481,12 +481,14 @@ class Holder(_message.Message):
     def __init__(self, transaction: _Optional[str] = ..., name: _Optional[str] = ...) -> None: ...
 
 class ExtendHoldRequest(_message.Message):
-    __slots__ = ("handle", "ttl_ms")
+    __slots__ = ("handle", "ttl_ms", "restarts")
     HANDLE_FIELD_NUMBER: _ClassVar[int]
     TTL_MS_FIELD_NUMBER: _ClassVar[int]
+    RESTARTS_FIELD_NUMBER: _ClassVar[int]
     handle: str
     ttl_ms: int
-    def __init__(self, handle: _Optional[str] = ..., ttl_ms: _Optional[int] = ...) -> None: ...
+    restarts: bool
+    def __init__(self, handle: _Optional[str] = ..., ttl_ms: _Optional[int] = ..., restarts: bool = ...) -> None: ...
 
 class HoldExtended(_message.Message):
     __slots__ = ("error", "left_ms")

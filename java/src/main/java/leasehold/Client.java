@@ -209,7 +209,7 @@ public final class Client implements AutoCloseable {
 
     /** Keeps a detached transaction for at least so long from now, under the same handle. Gives the time that it has left. */
     public Duration extend(String handle, Duration ttl) {
-        return Duration.ofMillis(calls.extend(handle, Checks.millis32("a ttl", ttl, 0)));
+        return Duration.ofMillis(calls.extend(handle, Checks.millis32("a ttl", ttl, 0), false));
     }
 
     /** The open hold that publishes a key. */

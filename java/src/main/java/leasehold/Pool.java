@@ -203,9 +203,12 @@ final class Pool {
     }
 
     /** Gives the time that is sure to be left. If that is under half of the answer's, it asks once more. */
-    long extend(String handle, int ttlMs) {
-        var request =
-                ExtendHoldRequest.newBuilder().setHandle(handle).setTtlMs(ttlMs).build();
+    long extend(String handle, int ttlMs, boolean restarts) {
+        var request = ExtendHoldRequest.newBuilder()
+                .setHandle(handle)
+                .setTtlMs(ttlMs)
+                .setRestarts(restarts)
+                .build();
         for (boolean isLast : new boolean[] {false, true}) {
             Moment began = Moment.now();
             long saidMs = ask(GatewayGrpc.getExtendHoldMethod(), request, HoldExtended::getError)

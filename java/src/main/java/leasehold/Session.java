@@ -173,7 +173,7 @@ final class Session {
             }
             check(answer);
             try {
-                confirm(answer, detach.getTtlMs(), began);
+                confirm(answer, began);
             } catch (LeaseholdException e) {
                 fail(e);
                 throw e;
@@ -193,7 +193,7 @@ final class Session {
             answer = exchange(Request.newBuilder().setDetach(detach).setAfter(LAST_COMMIT.get()));
             noteCommit(answer.getPublishedBy());
             if (answer.getError().getKind().equals("unknown")) check(answer);
-            if (answer.hasHandle()) confirm(answer, detach.getTtlMs(), began);
+            if (answer.hasHandle()) confirm(answer, began);
         } catch (RolledBack e) {
             close(State.ROLLED_BACK, e);
             throw e;
@@ -212,10 +212,10 @@ final class Session {
     }
 
     /** Starts the ttl again if half of the hold's time may have gone. */
-    private void confirm(Response answer, int ttlMs, Moment began) {
+    private void confirm(Response answer, Moment began) {
         if (began.plus(answer.getLeftMs() / 2).leftMs() > 0) return;
         try {
-            unlocked(() -> link.pool.extend(answer.getHandle(), ttlMs));
+            unlocked(() -> link.pool.extend(answer.getHandle(), 1, true));
         } catch (AlreadyCommitted | HandleReplaced e) {
             // Somebody has found it, or had its handle beforehand.
         }
