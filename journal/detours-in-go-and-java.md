@@ -25,5 +25,6 @@ A proxy that stops reading one stream and goes on writing it would defeat that, 
 ## Cost
 
 A member number in each first message, an entry in a map at the client and at the gateway, and a first ping that is a quarter of an interval later. While streams are open, a look at each four times a second.
+Together with reading each stream to its end, a Go checkout under TLS took 202, 180 and 191 µs of its process, against 164, 178 and 183, in turns at a load of 80 on 8 cores. Java's runs were all compilation.
 
-A proxy that shares its connections to a gateway among clients may put a detour beside its members. The gateway then sends their own pings only every 15 s while the detour lasts, so a call that waits in line can fail as silent. This was only read. The manual's configurations do not share them.
+A proxy that shares its connections among clients may [put a detour beside its members](bugs/detour-on-a-shared-connection.md).

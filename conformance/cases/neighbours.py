@@ -4,9 +4,9 @@ import functools
 import time
 
 from cases.proxies import hold
-from harness.balancers import start_balancer
+from harness.balancers import start_balancer, two_gateways
 from harness.proxy import Proxy
-from harness.remote import tries
+from harness.remote import fails, tries
 from harness.servers import eventually
 from harness.world import LONG_MS, World, case, later
 
@@ -33,6 +33,22 @@ def a_value_may_take_longer_than_the_lease_to_send(w: World, behind: str) -> Non
     writer.put(w.key, "." * 1_000_000)
     assert writer.commit()
     assert neighbour.commit()
+
+
+@case(slow=True)
+def a_detour_that_a_proxy_puts_beside_its_members_does_not_silence_them(w: World) -> None:
+    w.needs("keep_alive", "detour")
+    (gateways := two_gateways(w))[1].kill()
+    way = Proxy(start_balancer(w, "haproxy-http", gateways, "    http-reuse always\nglobal\n    nbthread 1\n"))
+    w.db.hold(w.key + "busy")
+    txn = hold(w.client(way, lease_ms=12_000), w.key)
+    way.stick()
+    eventually(lambda: way.accepted > 1)
+    w.wait(1)
+    way.heal()
+    with fails("lock_timeout"):
+        txn.lock([w.key + "busy"], wait_ms=13_000)
+    assert txn.commit()
 
 
 @case(heavy=True, slow=True)

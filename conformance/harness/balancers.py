@@ -30,8 +30,8 @@ def two_gateways(w: World) -> list[MeteredGateway]:
     return [MeteredGateway(w.spawn, w.cluster.endpoints, "--threads", "2") for _ in range(2)]
 
 
-def start_balancer(w: World, kind: str, gateways: list[MeteredGateway] | None = None) -> str:
-    """In front of two gateways, by default new ones. Gives its address."""
+def start_balancer(w: World, kind: str, gateways: list[MeteredGateway] | None = None, more: str = "") -> str:
+    """In front of two gateways, by default new ones. `more` follows HAProxy's section. Gives its address."""
     gateways = gateways or two_gateways(w)
     blocks = re.findall(r"```(?:haproxy|nginx)\n(.*?)```", MANUAL.read_text(), re.DOTALL)
     blocks.insert(3, blocks[2].replace("client_max_body_size 0;", ""))
@@ -46,7 +46,7 @@ def start_balancer(w: World, kind: str, gateways: list[MeteredGateway] | None = 
         text = text.replace("10.0.0.1:7500", address)
         assert "10.0.0." not in text
         if name == "haproxy":
-            path.write_text(_HAPROXY + text)
+            path.write_text(_HAPROXY + text + more)
             process = w.spawn(program, "-db", "-f", str(path))
         else:
             users = "client_body", "proxy", "fastcgi", "uwsgi", "scgi"

@@ -3,7 +3,8 @@
 //! Invariant: a member that its group's pings do not reach gets its own, so a group can only save messages.
 //!
 //! Invariant: an echo renews a member on another connection only if it names that member. The application may have given
-//! the others up, and the word of that may be stuck with their connection.
+//! the others up, and the word of that may be stuck with their connection. A stream that begins by naming members has come
+//! on another one of the application's, even if a proxy has put it beside them.
 
 use crate::api::{GroupEcho, GroupPing, Member};
 use crate::lease::{Lease, Pings};
@@ -84,6 +85,7 @@ impl Groups {
     ) {
         let (mut pings, mut pinged_at, mut look_at) = (Pings::new(), None, Instant::now());
         let opened_at = look_at;
+        let own = named.is_empty().then_some(self.connection);
         pings.receive(0);
         loop {
             tokio::select! {
@@ -95,12 +97,13 @@ impl Groups {
                     let is_new = pong > pings.echoed;
                     if let Some(age) = pings.receive(pong).filter(|_| is_new) {
                         let read_at = Instant::now();
-                        self.members(group, &named).iter().for_each(|(_, lease)| lease.echo(age + read_at.elapsed()));
+                        let members = self.members(group, own, &named);
+                        members.iter().for_each(|(_, lease)| lease.echo(age + read_at.elapsed()));
                     }
                     continue;
                 }
             }
-            let (members, now) = (self.members(group, &named), Instant::now());
+            let (members, now) = (self.members(group, own, &named), Instant::now());
             look_at = now + LOOK;
             let Some(between) = members.iter().map(|(_, lease)| lease.between_pings()).min() else {
                 if now >= pinged_at.unwrap_or(opened_at) + IDLE {
@@ -112,8 +115,8 @@ impl Groups {
                 pinged_at = Some(now);
                 if let Ok(room) = outbox.try_reserve() {
                     // By its own pings the application learns that a member's connection works again.
-                    let own = members.iter().filter(|((_, connection), _)| *connection == self.connection);
-                    own.for_each(|(_, lease)| lease.note_ping(true));
+                    let beside = members.iter().filter(|((_, connection), _)| Some(*connection) == own);
+                    beside.for_each(|(_, lease)| lease.note_ping(true));
                     let leases = members.iter().map(|((number, _), lease)| (*number, lease.report(&pings))).collect();
                     room.send(Ok(GroupPing { number: pings.next_number(), leases }));
                 }
@@ -122,12 +125,12 @@ impl Groups {
         }
     }
 
-    /// Those on this connection, and those that are `named` on any with the same access. Each with its number and connection.
-    fn members(&self, group: u64, named: &[u64]) -> Vec<((u64, u64), Arc<Lease>)> {
+    /// Those on its `own` connection, and those that are `named` on any with the same access. Each with its number and connection.
+    fn members(&self, group: u64, own: Option<u64>, named: &[u64]) -> Vec<((u64, u64), Arc<Lease>)> {
         let (named, leases) = (BTreeSet::from_iter(named), locked(&self.members.leases));
         let members = leases.range((group, 0, 0)..=(group, u64::MAX, u64::MAX));
         let members = members.filter(|((_, number, connection), (access, _))| {
-            *connection == self.connection || named.contains(number) && *access == self.access
+            Some(*connection) == own || named.contains(number) && *access == self.access
         });
         members.map(|(&(_, number, connection), (_, lease))| ((number, connection), lease.clone())).collect()
     }
@@ -145,7 +148,9 @@ mod tests {
         let stranger = Groups::new(members, Access { role: Role::Client, ..access.clone() });
         let join = |number| own.join(Member { group: 7, number }, Lease::new(&Default::default()).into()).unwrap();
         let _joined = [1, 2].map(join);
-        let reached = |from: &Groups, named| Vec::from_iter(from.members(7, named).into_iter().map(|it| it.0.0));
+        let reached = |from: &Groups, named| {
+            Vec::from_iter(from.members(7, Some(from.connection), named).into_iter().map(|it| it.0.0))
+        };
         assert_eq!((reached(&own, &[]), reached(&other, &[])), (vec![1, 2], vec![]));
         assert_eq!((reached(&other, &[2, 3]), reached(&stranger, &[2])), (vec![2], vec![]));
     }

@@ -26,6 +26,7 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509CRL;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.EdECKey;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -151,13 +152,16 @@ final class TlsFolder {
         return new Trust(with.authorities());
     }
 
-    /** With Java's own TLS. Netty's native one takes no Ed25519 key, on either side. */
+    /** Netty's native TLS is quicker than Java's own, but takes no Ed25519 key. */
     ChannelCredentials credentials(Certificates with) {
         var builder = SslContextBuilder.forClient().keyManager(with.own()).trustManager(trust(with));
         try {
-            return NettySslContextChannelCredentials.create(
-                    GrpcSslContexts.configure(builder, SslProvider.JDK).build());
-        } catch (SSLException e) {
+            boolean isEd25519 = certificatesIn(with.files().get(1))[0].getPublicKey() instanceof EdECKey;
+            builder = isEd25519
+                    ? GrpcSslContexts.configure(builder, SslProvider.JDK)
+                    : GrpcSslContexts.configure(builder);
+            return NettySslContextChannelCredentials.create(builder.build());
+        } catch (SSLException | CertificateException e) {
             throw unusable("cert.pem and key.pem", e);
         }
     }
