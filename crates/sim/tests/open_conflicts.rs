@@ -102,3 +102,15 @@ fn a_blind_commit_does_not_wait_for_its_own_first_try() {
     assert!(story("").contains("ann: committed"));
     assert!(story("hold ann's resolve to order; ").contains("ann: committed"), "she times out");
 }
+
+/// journal/bugs/cancelled-call-hides-its-own-seats.md.
+#[test]
+#[should_panic(expected = "the seat is passed over")]
+fn a_cancelled_call_hides_no_seat_from_the_next() {
+    let told = tell(
+        "bob: lock order/7; ann: lock seat/A1=free order/7; hold ann's rollback to seat &; ann: cancel &; \
+        ann: take 1 of seat/A1 &; advance 20ms; deliver; locks",
+    );
+    assert!(told.contains("order/7: held by bob"), "{told}");
+    assert!(told.contains("seat/A1: held by ann"), "the seat is passed over");
+}

@@ -3,19 +3,22 @@
 //! Invariant: the end of a hold that nobody wants delays a handoff by a few steps at most, however many end together.
 //!
 //! A presale closes, and 300,000 baskets lapse. That is seconds of work for every replica. So the leader logs a window of it, and
-//! goes on once that has been applied and its published rows are gone. Other primaries' verdicts on such holds take the same
+//! goes on as that is applied and its published rows go. Other primaries' verdicts on such holds take the same
 //! turns. Meanwhile a hold that is in somebody's way is ended at once: its own primary looks for those, and another shard asks again.
 
 use super::Leader;
+use super::round_trip::RoundTrip;
 use crate::actions::resolve;
-use crate::table::TXN_BYTES;
+use crate::table::{LOCK_BYTES, TXN_BYTES};
 use crate::waits::graph::Graph;
 use leasehold_machine::contract::Context;
 use leasehold_proto::*;
 use std::collections::VecDeque;
 
-/// In steps.
+/// In steps. The window has one more for each such part of the log's round trip, which is about what a step takes, up to the most.
 const WINDOW: usize = 4;
+const STEP_MICROS: u64 = 2_000;
+const MOST_STEPS: usize = 128;
 /// While lapses are behind, the wait queues are searched this often.
 const SEARCH_MS: u64 = 100;
 /// Another shard's question is put off by so much, and by up to so much more as the hold is overdue.
@@ -25,17 +28,28 @@ const PUT_OFF_MS: (u64, u64) = (2_000, 2_000);
 pub struct Lapses {
     /// Other primaries' verdicts that await their turns.
     heard: VecDeque<(TxnId, Verdict)>,
-    /// The work in the window, and the number of the leader's entry that has the last of it.
-    weight: usize,
-    entry: u64,
+    /// The leader's entries that have lapses, each with their work. Some may have been applied.
+    logged: VecDeque<(u64, usize)>,
+    round_trip: RoundTrip,
     next_search: LeaseTime,
 }
 
 impl Leader {
     fn has_room_for_lapses(&self, cx: &Context) -> bool {
-        let Lapses { weight, entry, .. } = self.lapses;
-        (weight < WINDOW * self.state.table.step_bytes() || entry <= self.out.applied())
+        let steps = MOST_STEPS.min(WINDOW + (self.lapses.round_trip.micros() / STEP_MICROS) as usize);
+        let unapplied = self.lapses.logged.iter().filter(|&&(entry, _)| entry > self.out.applied());
+        unapplied.map(|(_, weight)| weight).sum::<usize>() < steps * self.state.table.step_bytes()
             && (self.creditors.len() < WINDOW * self.step_size() || self.can_pay(cx).is_none())
+    }
+
+    /// After each flush. Entries are not timed behind lapses, or the window would grow with its own queue.
+    pub(super) fn follow_log(&mut self, cx: &Context, has_logged: bool) {
+        let (Lapses { logged, round_trip, .. }, applied) = (&mut self.lapses, self.out.applied());
+        round_trip.applied(applied, cx.micros);
+        while logged.pop_front_if(|&mut (entry, _)| entry <= applied).is_some() {}
+        if has_logged && logged.iter().map(|(_, weight)| weight).sum::<usize>() < self.state.table.step_bytes() {
+            round_trip.left(self.out.entries(), cx.micros);
+        }
     }
 
     pub(super) fn can_lapse(&self, cx: &Context) -> bool {
@@ -43,13 +57,18 @@ impl Leader {
     }
 
     fn lapse(&mut self, cx: &Context, txn: TxnId, verdict: Option<Verdict>) {
-        let Some(keys) = self.state.table.get(txn).map(|holder| holder.keys() as usize) else { return };
+        let Some(holder) = self.state.table.get(txn) else { return };
+        let weight =
+            TXN_BYTES + holder.keys() as usize * LOCK_BYTES + holder.published.keys().count() * limits::ROW_BYTES;
         match verdict {
             Some(verdict) => self.act(cx, |s, effects| resolve::from_primary(s, txn, verdict, &[], effects)),
             None => self.expire(cx, txn),
         }
-        let earlier = if self.lapses.entry > self.out.applied() { self.lapses.weight } else { 0 };
-        (self.lapses.weight, self.lapses.entry) = (earlier + TXN_BYTES + keys * limits::ROW_BYTES, self.out.entries());
+        let entry = self.out.entries();
+        match self.lapses.logged.back_mut() {
+            Some((last, earlier)) if *last == entry => *earlier += weight,
+            _ => self.lapses.logged.push_back((entry, weight)),
+        }
     }
 
     /// Its own and other primaries' take turns.

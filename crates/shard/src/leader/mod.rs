@@ -15,6 +15,7 @@ mod lapses;
 mod next_format;
 mod packed;
 mod prelocks;
+mod round_trip;
 mod split;
 mod status;
 mod unsafe_recovery;
@@ -810,6 +811,7 @@ impl Leader {
             self.logged_bytes += entry.size();
             entry.finish(cx.now)
         });
+        self.follow_log(cx, entry.is_some());
         Ok(Batch { entry, after_commit: draft.after_commit, ..self.advice(cx) })
     }
 
@@ -818,6 +820,7 @@ impl Leader {
         self.lease_step(cx)?;
         self.settle(cx)?;
         self.read_slice(cx)?;
+        self.follow_log(cx, false);
         Ok(self.advice(cx))
     }
 

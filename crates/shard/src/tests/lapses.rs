@@ -64,7 +64,7 @@ impl Rig {
     }
 }
 
-/// This and the next six: journal/bugs/holds-that-end-together.md.
+/// This and the next seven: journal/bugs/holds-that-end-together.md.
 #[test]
 fn a_hold_that_somebody_waits_for_ends_before_the_crowd_that_ends_with_it() {
     let mut rig = Rig::before_closing_time(50);
@@ -108,6 +108,28 @@ fn lapses_that_nobody_wants_wait_for_the_log() {
     rig.with(|shard, cx| shard.message(cx, GroupMessage::Question(question))).unwrap();
     let open = |txn| rig.shard.leader.as_ref().unwrap().state().table.get(txn).is_some();
     assert_eq!([wanted, unwanted].map(open), [false, true]);
+}
+
+#[test]
+fn more_lapses_are_on_their_way_if_the_replicas_are_far_apart() {
+    let [near, far] = [0, 60].map(|round_trip_ms| {
+        let mut rig = Rig::before_closing_time(50);
+        let flush = |rig: &mut Rig| rig.with(|shard, cx| shard.flush(cx)).unwrap();
+        // Its clock stands still for the holds.
+        let mut micros = rig.now * 1_000;
+        for number in 1..=70 {
+            let lock = rig.lock_request(txn(HOLDS + number, 0), vec![(seat(HOLDS + number), Expect::Any)], Wait::No);
+            rig.send(1, Request::Lock(lock));
+            let entry = rig.with(|shard, cx| shard.flush(&Context { micros, ..*cx })).unwrap().entry.unwrap();
+            rig.apply(&entry);
+            micros += round_trip_ms * 1_000;
+        }
+        rig.with(|shard, cx| shard.flush(&Context { micros, ..*cx })).unwrap();
+        rig.now += 200;
+        let outputs = (0..200).flat_map(|_| flush(&mut rig).after_commit);
+        outputs.filter(|it| matches!(it, Output::Ended { .. })).count() as u64
+    });
+    assert!(near < HOLDS / 4 && far == HOLDS, "{near} and {far}");
 }
 
 /// An open bug. The shard gets through an entry in two ticks.
