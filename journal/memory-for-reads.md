@@ -11,6 +11,7 @@ Only the last option was built. The others were rejected on paper.
 | Give requests a limit in bytes | It changes the protocol between nodes, and a fetch still has one for each shard |
 | **Count replies as they come. If there is no room, drop them, wait for the size that is now known, and ask again** | Chosen. A read of under 64 KiB takes nothing. Later parts of a large one wait beforehand, by the size of the last, so only a first fetch is wasted |
 
+One whose application has [stopped reading](bugs/paused-reader-blocks-other-reads.md) gives its memory up to those that wait.
 A read waits only while it has nothing, so reads cannot deadlock. One that needs more than the whole share takes all of it and runs alone. Pings go on meanwhile.
 
 A lock call cannot be dropped and repeated for free, since it would lose its place in line. So locked values are refused past their share, as they were past the constant.

@@ -7,6 +7,7 @@ import subprocess
 from pathlib import Path
 
 from cases.tls import Secured, is_refused
+from harness.proxy import Proxy
 from harness.remote import fails, tries
 from harness.servers import eventually
 from harness.world import LONG_MS, World, case
@@ -66,9 +67,10 @@ def a_certificate_may_bring_its_intermediate_authority(w: World) -> None:
 def a_roots_list_counts_for_a_gateways_whole_chain(w: World, listed: str) -> None:
     ours = run(w.folder / "ours", CREATE + UNDER_A_ROOT + ISSUE + TRUST_THE_ROOT)
     gateway, folder = Secured(w, ours).gateway, ours / "checkout"
-    app = w.client(gateway, tls=str(folder), lease_ms=LONG_MS)
+    app = w.client(way := Proxy(gateway), tls=str(folder), lease_ms=LONG_MS)
     txn = app.transaction()
     txn.lock(["seat"])
+    way.greeting_seconds = 0.8
     as_root = REVOKE.replace(
         "certificate=ca.pem private_key=ca-key.pem", "certificate=root.pem private_key=root-key.pem"
     )

@@ -7,7 +7,7 @@ from cases.proxies import hold
 from harness.balancers import start_balancer
 from harness.proxy import Proxy
 from harness.remote import tries
-from harness.servers import Gateway
+from harness.servers import Gateway, eventually
 from harness.world import LONG_MS, World, case, later
 
 
@@ -75,3 +75,24 @@ def they_stay_within_a_gateways_memory_and_hold_up_no_checkout(w: World, call: s
     assert (grown := peak_mib(gateway) - before) < 80, f"it has taken {grown} MiB"
     assert holder.lock([rows[0][0]]) == [rows[0][1]]
     assert holder.commit()
+
+
+@case(heavy=True, slow=True, call=["scan_iter", "batch_get"])
+def a_reader_that_is_cut_off_keeps_no_memory_from_others(w: World, call: str) -> None:
+    def read() -> object:
+        return scan.read() == rows if call == "scan_iter" else txn.batch_get(keys) == values
+
+    rows, gateway = load(w, 6, 900_000), w.gateway("--memory-mib", "8")
+    keys, values = [key for key, _ in rows], [value for _, value in rows]
+    txn = hold(w.client(way := Proxy(gateway.address), lease_ms=LONG_MS, timeout_ms=LONG_MS), w.key)
+    scan = txn.scan_iter(prefix=w.key + "row/")
+    way.cut("replies")
+    before, reading = way.bytes_read["replies"], later(tries, read, "overloaded")
+    # The gateway has then fetched its first rows, unless the machine is very busy.
+    eventually(lambda: way.bytes_read["replies"] > before)
+    w.wait(2)
+    assert w.client(gateway, lease_ms=LONG_MS).run(lambda other: other.batch_get(keys), attempts=1) == values
+    way.heal()
+    assert reading.result() is not False
+    assert txn.batch_get(keys[::-1]) == values[::-1], "a value that was cut short is in no later answer"
+    assert txn.commit()

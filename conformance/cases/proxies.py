@@ -186,6 +186,8 @@ def calls_share_their_connections_from_nginx_to_a_gateway(w: World, call: str) -
     for _ in range(100):
         app.get(w.key) if call == "get" else app.put(w.key, "ann")
     assert way.accepted < 50
+    # One that is idle would be given to a call although its gateway's machine had died.
+    eventually(lambda: way.ended == way.accepted, 15)
 
 
 @case(heavy=True)

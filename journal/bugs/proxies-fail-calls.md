@@ -10,6 +10,8 @@
 | Of 200 watches that opened together, up to 100 waited 10 s or failed, and in Python some failed for good | A crowded connection was used until the next was up, past the proxy's 100 streams. Python counted streams late, and closed a connection with all its watches when one timed out | At 96 streams a watch waits for the next connection, for up to a timeout. A connection is not silent while its other watches hear |
 | The HTTP/2 configurations had no TLS | | The manual has one for each proxy |
 
+`keepalive` first kept 256 connections for a minute. Another tester (a model) found that nginx then gave those to a dead machine to new streams: 124 of 300 checkouts waited 10 s and failed. It now keeps 64 for a second, so only streams of the first second after a death can get one.
+
 grpc-js repeats a refused stream by itself only once, and only while `grpc.enable_retries` is on and all that was written fits in its retry buffer (`retrying-call.ts`). A `Multiplex` soon passes that, and a proxy's 503 is never repeated. So the repeat is the client's own, under a higher `attempt`.
 
 **Why the tests missed it.** No case stopped a gateway behind HAProxy or passed 1,000 requests, watches were opened one by one, and on loopback Linux reuses ports.

@@ -190,6 +190,7 @@ export class Stream {
     const reader = this.#reader;
     this.#reader = undefined;
     this.#rows = [];
+    this.#valueParts.length = 0;
     reader?.silence.stop();
     if (answer instanceof Error) reader?.reject(answer);
     else reader?.resolve(answer);

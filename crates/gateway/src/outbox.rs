@@ -58,10 +58,8 @@ impl Speaker {
         let _turn = self.outbox.window.room().await;
         let Ok(room) = self.outbox.sender.reserve_many(2).await else { return };
         let (piece, (number, ping)) = (Response { stream: self.outbox.stream, ..Kind::Rows(rows).into() }, self.ping());
-        if let Some(pieces) = &mut locked(&self.state).pieces {
-            pieces.push_back((number, bytes));
-            self.outbox.window.enter(bytes);
-        }
+        let is_paced = locked(&self.state).pieces.as_mut().map(|pieces| pieces.push_back((number, bytes))).is_some();
+        self.outbox.window.enter(if is_paced { bytes } else { 0 });
         room.zip([piece, ping]).for_each(|(room, response)| room.send(Ok(response)));
     }
 

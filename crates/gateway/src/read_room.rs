@@ -2,20 +2,29 @@
 //!
 //! Invariant: a read waits for memory only while it has none, and none is too large to get its turn.
 //!
+//! Invariant: an application that has stopped reading keeps no memory that another waits for.
+//!
 //! Nobody knows a read's size beforehand, and most are small. So it takes memory as the shards' replies come. If there is
 //! none, it drops what it has, waits in line for as much as it turned out to need, and is made again.
 
 use crate::backlog::{FREE_BYTES, no_room, resize};
 use crate::locked;
 use crate::transact::PATIENCE;
+use crate::window::Window;
 use leasehold::{Overload, Result, Room};
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
+
+/// Longer than the rounds of a busy event loop that keeps the default lease.
+const STALL: Duration = Duration::from_secs(2);
+const LOOK: Duration = Duration::from_millis(100);
 
 /// That of the whole gateway.
 #[derive(Clone)]
 pub struct ReadMemory {
+    /// Each read in line has a weak reference, by which they are counted.
     permits: Arc<Semaphore>,
     bytes: usize,
 }
@@ -50,10 +59,12 @@ impl ReadRoom {
         let permits = self.memory.permits.clone();
         let share = match promised.saturating_sub(FREE_BYTES).min(self.memory.bytes) {
             0 => no_room(permits),
-            // Boxed, or every transaction's task would have room for it.
-            bytes => (Box::pin(timeout(PATIENCE, permits.acquire_many_owned(bytes as u32))).await)
-                .map_err(|_| Overload::ClientMemory)?
-                .expect("it is never closed"),
+            bytes => {
+                let _in_line = Arc::downgrade(&permits);
+                // Boxed, or every transaction's task would have room for it.
+                let share = Box::pin(timeout(PATIENCE, permits.acquire_many_owned(bytes as u32))).await;
+                share.map_err(|_| Overload::ClientMemory)?.expect("it is never closed")
+            }
         };
         *locked(&self.fetching) = Some(Fetching { share, promised, reached: 0, was_refused: false });
         Ok(Fetch(self))
@@ -74,6 +85,24 @@ impl Room for ReadRoom {
 pub struct Fetch<'a>(&'a ReadRoom);
 
 impl Fetch<'_> {
+    /// Runs `sending`, which has the rows. It fails if their `window` stands still while others wait for their memory.
+    pub async fn while_read(&self, window: &Window, sending: impl Future<Output = ()>) -> Result<()> {
+        let has_share = locked(&self.0.fetching).as_ref().is_some_and(|it| it.share.num_permits() > 0);
+        let in_the_way = async {
+            loop {
+                Box::pin(sleep(LOOK)).await;
+                if window.has_stood_for(STALL) && Arc::weak_count(&self.0.memory.permits) > 0 {
+                    break;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            () = sending => Ok(()),
+            () = in_the_way, if has_share => Err(Overload::ClientMemory.into()),
+        }
+    }
+
     /// Keeps only what the read has brought, and gives that size. It is an error if the read was refused there.
     pub fn end(&self) -> std::result::Result<usize, usize> {
         let mut fetching = locked(&self.0.fetching);

@@ -38,9 +38,10 @@ impl<'a> Reader<'a> {
     pub async fn get(mut self, call: api::Get, speaker: &Speaker) -> Result<Response> {
         let (mut rows, mut keys) = (Answer::new(speaker), &call.keys[..]);
         while !keys.is_empty() && !speaker.is_closed() {
-            let (values, _memory) = self.values(keys).await?;
+            let (values, memory) = self.values(keys).await?;
             let read = keys.split_off(..values.len()).expect("each value has its key");
-            rows.extend(read.iter().cloned().zip(values)).await;
+            let sending = rows.extend(read.iter().cloned().zip(values));
+            memory.while_read(&speaker.outbox.window, sending).await.inspect_err(|_| self.cancel())?;
         }
         Ok(rows.finish())
     }
@@ -49,9 +50,10 @@ impl<'a> Reader<'a> {
         let (api::Scan { start, end, limit, one_page, reverse }, mut rows) = (call, Answer::new(speaker));
         let (mut rest, mut left) = (Some(Range { start, end }), limit.unwrap_or(u64::MAX));
         while let Some(range) = rest.filter(|_| left > 0 && !speaker.is_closed()) {
-            let (page, _memory) = self.page(range, reverse, left).await?;
+            let (page, memory) = self.page(range, reverse, left).await?;
             (rest, left) = (page.rest, left - page.rows.len() as u64);
-            rows.extend(page.rows.into_iter().map(|(key, value)| (key, Some(value)))).await;
+            let sending = rows.extend(page.rows.into_iter().map(|(key, value)| (key, Some(value))));
+            memory.while_read(&speaker.outbox.window, sending).await.inspect_err(|_| self.cancel())?;
             if one_page {
                 let rest = rest.filter(|_| left > 0).and_then(|rest| if reverse { rest.end } else { Some(rest.start) });
                 return Ok(Kind::Rows(Rows { rest, ..rows.last() }).into());
@@ -68,7 +70,7 @@ impl<'a> Reader<'a> {
             let keys = db.held(range.clone(), limit.min(MAX_HELD_KEYS) as usize).await;
             if self.has_fitted(&fetch) {
                 let mut rows = Answer::new(speaker);
-                rows.extend(keys?.into_iter().map(|key| (key, None))).await;
+                fetch.while_read(&speaker.outbox.window, rows.extend(keys?.into_iter().map(|key| (key, None)))).await?;
                 return Ok(rows.finish());
             }
         }

@@ -139,11 +139,8 @@ impl Scans {
         let mut reader = Reader::new(source, &self.read_room);
         reader.expected_bytes = scan.page_bytes;
         let (Page { mut rows, rest }, memory) = match scan.left {
-            0 => (Page { rows: Vec::new(), rest: None }, None),
-            left => {
-                let (page, memory) = page_within(&mut reader, &scan.rest, scan.reverse, left, earlier).await?;
-                (page, Some(memory))
-            }
+            0 => (Page { rows: Vec::new(), rest: None }, self.read_room.reserve(0).await?),
+            left => page_within(&mut reader, &scan.rest, scan.reverse, left, earlier).await?,
         };
         scan.page_bytes = reader.expected_bytes;
         if !earlier.is_empty() {
@@ -162,12 +159,15 @@ impl Scans {
         scan.left -= rows.len() as u64;
         let has_next_page = rest.filter(|_| scan.left > 0).map(|rest| scan.rest = rest).is_some();
         let mut answer = Answer::new(speaker);
-        answer.extend(rows.into_iter().map(|(key, value)| (key, Some(value)))).await;
+        let sending = answer.extend(rows.into_iter().map(|(key, value)| (key, Some(value))));
+        let sent = memory.while_read(&speaker.outbox.window, sending).await.inspect_err(|_| reader.cancel());
         drop(memory);
-        if !has_next_page {
+        // It must not go on past rows that were never sent.
+        if !has_next_page || sent.is_err() {
             self.close(id);
         }
         self.fits();
+        sent?;
         Ok(Kind::Rows(Rows { has_next_page, ..answer.last() }).into())
     }
 

@@ -30,6 +30,7 @@ pub struct Window {
 #[derive(Default)]
 struct State {
     on_their_way: usize,
+    sent_at: Option<Instant>,
     /// When the latest pieces arrived, and their sizes.
     arrivals: VecDeque<(Instant, usize)>,
 }
@@ -52,7 +53,12 @@ impl Window {
     }
 
     pub fn enter(&self, bytes: usize) {
-        locked(&self.state).on_their_way += bytes;
+        let mut state = locked(&self.state);
+        (state.on_their_way, state.sent_at) = (state.on_their_way + bytes, Some(Instant::now()));
+    }
+
+    pub fn has_stood_for(&self, time: Duration) -> bool {
+        locked(&self.state).sent_at.is_some_and(|at| at.elapsed() >= time)
     }
 
     pub fn arrive(&self, bytes: usize) {

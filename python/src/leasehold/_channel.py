@@ -1,10 +1,12 @@
 """The connection to one gateway.
 
 Invariant: a second after `revoked.pem` lists a certificate, no call begins on a gRPC channel that would take it, and
-those that are open end. Transactions and questions from before the first list go on if their own gateway is sound.
+those that are open end. Transactions and questions from before the first list go on if their own gateway is sound,
+and meanwhile if its intermediate authority must first be fetched.
 """
 
 import asyncio
+import contextlib
 import copy
 import weakref
 from typing import Any, TypeAlias
@@ -37,7 +39,7 @@ _OPTIONS: list[tuple[str, int | str]] = [
 ]
 _DIAGNOSIS_SECONDS = 20.0
 """As long as gRPC gives a dial. A call waits only for its gateway's share of the timeout."""
-_REVIEW_SECONDS = 1.0
+_REVIEW_SECONDS, _CHAIN_SECONDS = 1.0, 5.0
 _CROWD, _MOST_STREAMS = 64, 96
 """Proxies allow 100 streams on a connection, and gRPC makes any more wait."""
 _DIALS = (1, 4, 16)
@@ -285,13 +287,11 @@ class Channel:
 
     async def _clear(self, tls: Tls) -> None:
         """Judges the calls that began while gRPC took any certificate of the authority's."""
-        # gRPC does not show their intermediate authorities.
-        fetching = asyncio.create_task(self.endpoint.check_certificates(_DIALS[1]))
-        try:
-            are_trusted = await _peers.are_trusted(self._target, tls)
-        finally:
-            fetching.cancel()
-        if not are_trusted:
+        if not all(map(tls.can_judge, _peers.certificates(self._target))):
+            # gRPC does not show their intermediate authorities.
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self.endpoint.check_certificates(_DIALS[1]), _CHAIN_SECONDS)
+        if not await _peers.are_trusted(self._target, tls):
             for call, trusted in list(self._calls.items()):
                 if trusted is None:
                     call.cancel()

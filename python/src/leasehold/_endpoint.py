@@ -127,9 +127,8 @@ class Endpoint:
                     if certificate := session.getpeercert(binary_form=True):
                         # It is public only from Python 3.13 on.
                         chain = session._sslobj.get_verified_chain()
-                        self.tls.note_chain(
-                            certificate, (ssl.PEM_cert_to_DER_cert(it.public_bytes()) for it in chain[1:-1])
-                        )
+                        above = (ssl.PEM_cert_to_DER_cert(it.public_bytes()) for it in chain[1:-1])
+                        self.tls.note_chain([certificate, *above])
                 if certificate and not self.tls.accepts(frozenset([certificate])):
                     return "its certificate has been revoked"
             writer.write(_HTTP2_PREFACE)

@@ -15,13 +15,14 @@ from typing import Any
 
 from leasehold._tls import Tls
 
+_FAILURES = ImportError, AttributeError, LookupError, TypeError, ValueError
 _FEWEST_LOOKS, _PAUSE_SECONDS, _PATIENCE_SECONDS = 5, 0.02, 0.5
 """gRPC's counts disagree for a moment while a call begins or ends. In a busy process each pause is far longer."""
 
 
 async def are_trusted(target: str, tls: Tls) -> bool:
     """Whether no call that is open to this address is at a revoked certificate."""
-    with contextlib.suppress(ImportError, AttributeError, LookupError, TypeError, ValueError):
+    with contextlib.suppress(*_FAILURES):
         if not (doubted := _channels_to(target)):
             return False
         looks, deadline = 0, time.monotonic() + _PATIENCE_SECONDS
@@ -32,6 +33,20 @@ async def are_trusted(target: str, tls: Tls) -> bool:
             names = [channel["ref"] for channel in doubted]
             doubted = [channel for channel in _channels_to(target) if channel["ref"] in names]
     return False
+
+
+def certificates(target: str) -> set[bytes]:
+    """Those that it can find, of the connections to this address."""
+    found = set[bytes]()
+    with contextlib.suppress(*_FAILURES):
+        for listed in (one for channel in _channels_to(target) for one in channel.get("subchannelRef", ())):
+            with contextlib.suppress(*_FAILURES):
+                found |= _shown(_look_up("subchannel", listed["subchannelId"])["subchannel"])
+    return found
+
+
+def _shown(subchannel: Any) -> frozenset[bytes]:
+    return frozenset(_certificate(one["socketId"]) for one in subchannel.get("socketRef", ()))
 
 
 def _channels_to(target: str) -> list[Any]:
@@ -49,8 +64,7 @@ def _is_trusted(channel: Any, tls: Tls) -> bool:
         # It may have been closed since.
         with contextlib.suppress(ValueError):
             subchannel = _look_up("subchannel", listed["subchannelId"])["subchannel"]
-            shown = frozenset(_certificate(one["socketId"]) for one in subchannel.get("socketRef", ()))
-            if shown and tls.accepts(shown):
+            if (shown := _shown(subchannel)) and tls.accepts(shown):
                 untraced -= _open_calls(subchannel)
     return untraced == 0
 

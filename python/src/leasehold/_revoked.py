@@ -62,7 +62,7 @@ def _identity(issuer: x509.Name, serial: int) -> Hashable:
     return serial if serial >= _LEAST_RANDOM_SERIAL else (issuer, serial)
 
 
-def has_no_intermediate(der: bytes, authorities: bytes) -> bool:
+def is_issued_by(der: bytes, authorities: bytes) -> bool:
     for authority in x509.load_pem_x509_certificates(authorities):
         with contextlib.suppress(ValueError, TypeError, exceptions.InvalidSignature):
             x509.load_der_x509_certificate(der).verify_directly_issued_by(authority)

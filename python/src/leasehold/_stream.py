@@ -139,7 +139,9 @@ class Stream:
             return self._multiplex.echo(self, response.ping.number)
         if kind == "resumed":
             self._lease = response.resumed.lease_ms / 1000
-        if response.rows.more_of_value or self._value_parts:
+        if kind == "error":
+            self._value_parts = []
+        elif response.rows.more_of_value or self._value_parts:
             self._join_value(response.rows)
         if kind is not None:
             self._parts.append(response)

@@ -9,14 +9,14 @@ import contextlib
 import logging
 import os
 import ssl
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
 from typing import NamedTuple
 
 import grpc
 
 from leasehold import errors
-from leasehold._revoked import Revoked, has_no_intermediate
+from leasehold._revoked import Revoked, is_issued_by
 
 Trusted = frozenset[bytes] | None
 """The gateways' certificates that a gRPC channel takes, or else all that the authority has signed."""
@@ -42,8 +42,9 @@ class Tls:
         """Those that have passed the check. gRPC would take any, and fail only later, without a reason."""
         self._list: bytes | None = None
         self._revoked = Revoked()
-        self._chains: dict[bytes, tuple[bytes, ...]] = {}
-        """For a gateway's certificate: itself, and the intermediate authorities that it was last shown with."""
+        self._chains: dict[bytes, set[bytes]] = {}
+        """For each certificate that has been shown: itself, and the intermediate authorities last shown above it."""
+        self._intermediates: set[bytes] = set()
         self._failure = self._read_certificates(is_first=True) or self._read_list()
         if self._failure:
             raise errors.Invalid(self._failure)
@@ -65,13 +66,26 @@ class Tls:
             return True
         return trusted is not None and all(map(self._accepts, trusted))
 
-    def note_chain(self, certificate: bytes, intermediates: Iterable[bytes] = ()) -> None:
-        self._chains[certificate] = (certificate, *intermediates)
+    def note_chain(self, chain: list[bytes]) -> None:
+        """Takes one that has been verified, without its authority."""
+        for place, certificate in enumerate(chain):
+            self._chains[certificate] = set(chain[place:])
+        self._intermediates.update(chain[1:])
+
+    def can_judge(self, certificate: bytes) -> bool:
+        """Not if it is from an intermediate authority that no gateway has shown yet."""
+        if certificate not in self._chains:
+            if is_issued_by(certificate, self.files.authorities):
+                self._chains[certificate] = {certificate}
+            for issuer in self._intermediates:
+                if is_issued_by(certificate, ssl.DER_cert_to_PEM_cert(issuer).encode()):
+                    self._chains.setdefault(certificate, {certificate}).update(self._chains[issuer])
+        return certificate in self._chains or self._revoked.has(certificate)
 
     def _accepts(self, certificate: bytes) -> bool:
-        if certificate not in self._chains and has_no_intermediate(certificate, self.files.authorities):
-            self.note_chain(certificate)
-        return certificate in self._chains and not any(map(self._revoked.has, self._chains[certificate]))
+        return self.can_judge(certificate) and not any(
+            map(self._revoked.has, self._chains.get(certificate, [certificate]))
+        )
 
     def credentials(self, trusted: Trusted) -> grpc.ChannelCredentials:
         roots, key, chain = (file.removeprefix(b"\xef\xbb\xbf") for file in self.files)

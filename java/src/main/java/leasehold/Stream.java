@@ -290,6 +290,7 @@ final class Stream extends ClientCall.Listener<Response> {
 
     private void answer(Answer answer) {
         rows.clear();
+        isInValue = false;
         if (waiting != null) waiting.complete(answer);
         waiting = null;
     }
