@@ -21,6 +21,8 @@ Four writers overwrote 5,000 rows in each transaction, on disks that gave 3,000 
 
 A call that looks up only a verdict, such as a rollback, is still served at once: it costs at most one read, and is often part of a handoff.
 
+On real processes the tester's script then deposed no leader, and its slowest handoff took 5.0 s with a lease of 5 s (one run, debug build).
+
 **Cost.** In a warm store, a lock call or write of over 128 rows looks them up twice, once on another thread. Up to 17 more threads.
 
 **Why the tests missed it.** A unit test asserted the limit. The simulator's stand-in for the read-ahead takes calls of any size, and its stores never block.

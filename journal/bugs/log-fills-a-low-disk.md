@@ -8,6 +8,8 @@ Disks had under 200 MiB free, under 45 MiB/s of abandoned baskets. When a node w
 
 **Fix.** A low disk keeps that log only while it is under a sixteenth of what is free, and while that of all its shards is under a quarter.
 
+On real processes the log then stayed at 48 MiB and no write was refused. That was one run, on a machine so busy that the load reached only 20 MiB/s.
+
 **Cost.** On such a disk the log may go before the scrub ends. If both remaining replicas have lost the same row unnoticed, the absent one's older store can then give only what has not changed since.
 Log that a known hole needs is still kept, even if writes are refused for it: that loses nothing.
 

@@ -9,6 +9,9 @@ Also, a flushed memtable was freed by its store's flusher, behind every flush th
 
 **Fix.** [One budget](../one-memory-budget.md) for the node. Flushed memtables are freed by a thread that never waits for the disk.
 
+**On real processes,** with debug builds on a swamped machine. The node whose disk hung for 45 s grew from 172 to 260 MiB. The slow disk's script reached only half of its load, at which the old build stays within the sum too:
+its follower took 812 MiB, and the new one 392. Neither was run at a larger size, or under a limit on memory.
+
 **Why the tests missed it.** They bounded one replica's log, and no seed came near a bound of 256 MiB. A twelfth of the small seeds now have a budget of 256 KiB.
 At first those with values of 600 KiB had it too, and seed 87 failed: its leader refused a reader, since one value was more than the whole budget. No node can be started so. Such seeds now have room for 128 values, as the least real budget has.
 
