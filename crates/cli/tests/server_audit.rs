@@ -365,6 +365,18 @@ fn floods_are_counted_in_few_lines_and_hide_no_command() {
     }
 }
 
+/// An envelope's first byte says which of its trips it is on. Only one node can open it on the second or the third.
+#[test]
+fn a_client_is_not_blamed_for_an_envelope_that_is_for_another_replica() {
+    let shop = Shop::open();
+    let mut session = shop.session("seats").unwrap();
+    let mut bring = |trip| session.call(0, Request::Sealed(vec![trip, 0, 0, 0].into())).unwrap();
+    assert_eq!([1, 2].map(&mut bring), [Response::Done, Response::Done]);
+    assert!(matches!(bring(0), Response::Forbidden(_)));
+    shop.node().has(json!({"certificate": "seats", "result": "forbidden"}));
+    assert_eq!(shop.node().count(json!({"certificate": "seats"})), 1);
+}
+
 #[test]
 fn a_call_that_asks_for_no_answer_has_its_line() {
     let shop = Shop::open();

@@ -131,6 +131,7 @@ impl Calls {
                     return None;
                 }
                 Some(Opened::Onward(message)) => return Some(Response::Errand(message.errand(call.group))),
+                None if sealed_messages::is_for_one_node(bytes) => return Some(Response::Done),
                 None => {}
             }
         }

@@ -80,6 +80,11 @@ pub fn seal(tls: &Tls, pairs: &mut Pairs, caller: u64, cluster: u64, issued: Iss
     *errand = Contents::First { from, sealed: &sealed, copy }.addressed(to).errand(from);
 }
 
+/// Its carrier cannot tell which of the group's replicas that is, so it is not at fault if this node cannot open it.
+pub fn is_for_one_node(bytes: &[u8]) -> bool {
+    matches!(postcard::from_bytes(bytes), Ok(Contents::SentBack { .. } | Contents::Again(_)))
+}
+
 impl Opener<'_> {
     pub fn open(self, group: GroupId, bytes: &[u8]) -> Option<Opened> {
         let Opener { tls, pairs, caller, cluster, issued, now } = self;
