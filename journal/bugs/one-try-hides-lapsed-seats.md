@@ -22,4 +22,4 @@ It does not if it has got no row, since a `take` must not move a snapshot, or if
 
 **Cost.** A call that is truly out of date keeps its keys for three more round trips before it gives them back. If the oracle is silent for 0.25 s, it goes on as before, and may then still pass over such a seat.
 
-**Test.** `a_seat_whose_basket_lapsed_before_another_did_is_free`.
+**Tests.** `a_seat_whose_basket_lapsed_before_another_did_is_free`. `it_is_free_while_the_oracle_is_silent_too` is expected to fail.

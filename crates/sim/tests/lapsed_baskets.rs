@@ -73,3 +73,18 @@ fn a_seat_whose_basket_lapsed_before_another_did_is_free() {
     let without_oracle = story("ann: lock seat/B1; advance 8s; pause meta; ann: lock seat/A2=free; advance 500ms");
     assert!(without_oracle.contains("conflict"), "{without_oracle}");
 }
+
+/// An open bug: journal/bugs/one-try-hides-lapsed-seats.md.
+#[test]
+#[should_panic(expected = "she does not get it")]
+fn it_is_free_while_the_oracle_is_silent_too() {
+    let gets_it = |fault: &str| {
+        tell(&format!(
+            "ann: scan seat; bob: lock seat/A1; bob: detach 5s seat/A1=held; cat: lock seat/A2; cat: detach 1s seat/A2=held; \
+            ann: lock seat/B1; advance 8s; {fault}ann: take 1 of seat/A2=free; advance 500ms; locks"
+        ))
+        .contains("seat/A2: held by ann")
+    };
+    assert!(gets_it(""));
+    assert!(gets_it("pause meta; "), "she does not get it");
+}
