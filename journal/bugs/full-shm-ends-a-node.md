@@ -12,3 +12,8 @@ A lease clock lies behind the position, so losing one keeps the marker. Removing
 **Cost.** A node that had no room for its marker starts as after a reboot.
 
 **Tests.** `a_node_goes_on_without_room_for_its_marker` and `a_write_that_finds_no_room_leaves_nothing_older_in_its_place`.
+
+## Open
+
+An independent tester (a model) restarted all three nodes' processes while `/dev/shm` was full. No old disk counted, but the detached holds ended, as after a reboot of all three: the lease clocks are kept in the markers.
+docs/holds.md promises that only a reboot does that. Room that is set aside when the node starts would cover a `/dev/shm` that fills later. That has not been tried.

@@ -37,6 +37,15 @@ fn a_power_cut_as_a_dead_peers_replacement_becomes_a_voter_needs_no_operator() {
     assert!(sells_after_a_cut_in_a_move("await seat1 13] and the learners &"), "the shard waits");
 }
 
+/// journal/bugs/hung-disk-leaves-no-receipts.md
+#[test]
+#[should_panic(expected = "the shard waits")]
+fn a_power_cut_beside_a_hung_disk_needs_no_operator() {
+    let sells = |fault| sells_after(&format!("{fault} seat3; advance 10s; power off seat2; restart seat2"));
+    assert!(sells("power off"));
+    assert!(sells("stall"), "the shard waits");
+}
+
 fn sells_after_a_cut_in_a_move(until: &str) -> bool {
     sells_after(&format!("dead after 3s; add spare; power off seat3; {until}; power off seat2; restart seat2"))
 }
