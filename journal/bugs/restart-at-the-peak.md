@@ -13,3 +13,5 @@ Reading no calls at all would keep heartbeats out too, and a larger fixed amount
 
 **Still open.** I took the second for fixed when seed 1 came back after [d5776ef5 was undone](overload-changes-leaders.md). That was only the draw: with the fix above, 3 of seeds 0 to 11 commit under 1,000 in those two seconds, and 3 send an entry twice. So their tests now try seeds until one fails.
 That fix has not run on many machines. And a leader that begins to serve still works through calls whose clients have given up.
+
+An entry is sent twice in other scenes too. At ce838bc9 that was the only failure of 1,600 new seeds: `small` 91000263, `rebooting` 92000121 and `upgrading` 92000056, each within about a millisecond of the first copy.
