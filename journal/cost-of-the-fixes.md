@@ -1,7 +1,9 @@
 # What the fixes after 0.5.0 cost
 
 At 354a204a, checkouts on 14 cores are **7% slower** than in the last release, 3a43be26. Payments are 6% slower, and checkouts on 32 cores 3%. `hot-row` and the sale night are level.
-An earlier commit, 9a80dade, was 0 to 3% slower in those three, which is within the noise. No commit after 354a204a was timed.
+An earlier commit, 9a80dade, was 0 to 3% slower in those three, which is within the noise.
+
+[The latest commit timed, c0826c55](#c0826c55), does 29% more checkouts on 14 cores than 0.5.0. It does 4% fewer on 32 cores and 3% fewer payments, in runs that overlap, and **its payments' p99 is 35% longer**.
 
 ## Method
 
@@ -78,3 +80,49 @@ No workload of `leasehold bench` publishes, so the baskets come from the example
 | Its nodes' CPU, µs | 291, 290, 275 | 249, 293, 290 | 1.00 |  |
 
 Published baskets took more of the nodes' CPU, and less time. In both builds a batch tends to be either quick and dear (a sale in 22 ms for 300 µs) or slow and cheap (33 ms for 250 µs), and the new build had more quick ones. So these runs neither show nor rule out a cost.
+
+## c0826c55
+
+The method is the same, but the night ran first, and `hot-row` and the baskets were left out. All 48 runs passed their audits, nothing was refused, and no lease was lost.
+The hosts were busier: steal was 1 to 34 s in a night, and up to 5 s in a closed loop. The nights with the most steal were the slowest, so their latencies show no gain.
+
+Against 0.5.0:
+
+| | 3a43be26 | c0826c55 | Ratio of medians | Outside the old range |
+|---|---|---|---|---|
+| Sale night, p50, ms | 11.7, 10.3, 7.9 | 8.1, 9.1, 8.1 | 0.79 |  |
+| Its p99, ms | 28.4, 19.1, 13.0 | 12.7, 17.5, 16.0 | 0.84 |  |
+| Its nodes' CPU, µs | 348, 342, 357 | 361, 351, 359 | 1.03 | **Worse** |
+| Its hot seats a second | 83.3, 86.6, 83.6 | 60.6, 86.9, 84.5 | 1.01 |  |
+| `checkout` on 32 cores, commits a second | 74,906, 74,679, 80,886 | 65,694, 72,072, 83,680 | 0.96 | **Worse** |
+| Its p99, ms | 11.6, 12.6, 11.4 | 16.4, 12.4, 10.4 | 1.07 |  |
+| Its nodes' CPU, µs | 217, 216, 200 | 236, 224, 193 | 1.04 | **Worse** |
+| `checkout` on 14 cores, commits a second | 48,470, 43,253, 46,360 | 60,026, 53,547, 71,433 | 1.29 | Better |
+| Its p99, ms | 19.1, 20.4, 19.8 | 18.2, 16.5, 14.3 | 0.84 | Better |
+| Its nodes' CPU, µs | 160, 182, 169 | 123, 137, 106 | 0.73 | Better |
+| `payment`, commits a second | 13,642, 13,184, 14,144 | 11,839, 14,616, 13,175 | 0.97 | **Worse** |
+| Its p99, ms | 536, 527, 578 | 751, 669, 721 | 1.35 | **Worse** |
+| Its nodes' CPU, µs | 824, 849, 829 | 923, 804, 844 | 1.02 |  |
+
+The gain on 14 cores is probably that of [an earlier change](small-nodes-again.md), which f0fe3d23 already has. The new build's first turn, its worst on 32 cores and in `payment`, had the most steal of any closed loop.
+**`payment`'s p99 is worse in every run,** as it was at 354a204a. The cause was not looked for.
+
+Against f0fe3d23, which isolates the last 35 commits:
+
+| | f0fe3d23 | c0826c55 | Ratio of medians | Outside the old range |
+|---|---|---|---|---|
+| Sale night, p50, ms | 14.0, 8.5, 9.0 | 11.5, 8.6, 7.7 | 0.95 |  |
+| Its p99, ms | 26.6, 13.6, 15.6 | 19.4, 15.9, 11.8 | 1.02 |  |
+| Its nodes' CPU, µs | 315, 350, 341 | 324, 348, 358 | 1.02 |  |
+| Its hot seats a second | 85.6, 85.7, 85.7 | 82.9, 86.3, 87.2 | 1.01 | Better |
+| `checkout` on 32 cores, commits a second | 79,279, 80,385, 79,078 | 78,077, 79,405, 82,905 | 1.00 |  |
+| Its p99, ms | 11.0, 10.6, 11.1 | 10.8, 11.1, 10.6 | 0.99 |  |
+| Its nodes' CPU, µs | 206, 205, 205 | 210, 206, 198 | 1.00 |  |
+| `checkout` on 14 cores, commits a second | 54,920, 55,117, 58,444 | 54,074, 59,777, 60,134 | 1.08 | Better |
+| Its p99, ms | 16.5, 16.5, 16.0 | 16.7, 15.4, 15.8 | 0.96 | Better |
+| Its nodes' CPU, µs | 133, 134, 126 | 135, 124, 122 | 0.93 | Better |
+| `payment`, commits a second | 13,896, 13,665, 15,336 | 13,663, 13,497, 14,484 | 0.98 | **Worse** |
+| Its p99, ms | 697, 580, 631 | 610, 678, 602 | 0.97 |  |
+| Its nodes' CPU, µs | 810, 806, 775 | 826, 829, 795 | 1.02 | **Worse** |
+
+`payment` was slower in all three pairs, by 1 to 6%, and took 2 to 3% more CPU. So those commits may cost it about 2%, though the old build's own runs differ by 12%. Checkouts and the night show no cost.
