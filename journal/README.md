@@ -150,6 +150,7 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 - [coordinators-as-witnesses](coordinators-as-witnesses.md): The clock readings in first locks tell a leader that its own link is clear.
 - [whose-queue](whose-queue.md): A leader's window shrinks for a moment to tell a late follower from a full link.
 - [late-is-not-lost](late-is-not-lost.md): Why a restarted fleet stayed collapsed, and what a starved client asks.
+- [load-on-a-quiet-machine](load-on-a-quiet-machine.md): What a returning node and a very late follower do on a machine that carries their load.
 - [admission](admission.md): The earlier controllers, and why coordinators refuse work themselves.
 
 ## Growing and upgrading a cluster
