@@ -151,6 +151,9 @@ An entry describes the code as it was then. The [manual](../README.md#manual) de
 - [whose-queue](whose-queue.md): A leader's window shrinks for a moment to tell a late follower from a full link.
 - [late-is-not-lost](late-is-not-lost.md): Why a restarted fleet stayed collapsed, and what a starved client asks.
 - [load-on-a-quiet-machine](load-on-a-quiet-machine.md): What a returning node and a very late follower do on a machine that carries their load.
+- [detours-in-go-and-java](detours-in-go-and-java.md): How Go and Java renew a lease whose echoes are late.
+- [memory-for-reads](memory-for-reads.md): How a gateway keeps its reads within its memory.
+- [pacing-answers](pacing-answers.md): How a gateway keeps pings from waiting behind a large answer.
 - [admission](admission.md): The earlier controllers, and why coordinators refuse work themselves.
 
 ## Growing and upgrading a cluster
